@@ -98,6 +98,14 @@ public interface TaskContext {
   }
 
   /**
+   * Asks storage for the size of an input file, by its key or as {@code s3://BUCKET/KEY}. A file
+   * that is missing or denied fails the job.
+   */
+  default long sizeOf(String name) throws IOException {
+    throw new UnsupportedOperationException("this task can't ask storage for sizes");
+  }
+
+  /**
    * Attaches a note, such as an index or statistics, to a segment that was finished since the last
    * snapshot. It is committed with the segment, and later stages get it without a request.
    */

@@ -1,5 +1,7 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.catalogs.Connections;
+import dev.mayfly.catalogs.sending.Courier;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.PagesAhead;
 import dev.mayfly.gateway.flow.ResultPages;
@@ -17,6 +19,7 @@ import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +126,14 @@ public final class GatewayMain {
                     tls != null)));
     planning.warmUp();
     Handovers.warmUp();
-    new Housekeeping(cluster.own(), resultLifetime, new Adoptions(cluster, planning)).start();
+    var courier =
+        new Courier(new Connections(environment), cluster.own().store(), Clock.systemUTC());
+    new Housekeeping(
+            cluster.own(),
+            resultLifetime,
+            new Adoptions(cluster, planning),
+            new OutsideErrands(cluster.own(), courier))
+        .start();
     return server;
   }
 }

@@ -19,10 +19,12 @@ import org.slf4j.LoggerFactory;
  * Tells the leader that this gateway runs, takes up statements, and deletes what has expired,
  * whichever gateway made it.
  */
-record Housekeeping(MayflyClient client, Duration resultLifetime, Adoptions adoptions) {
+record Housekeeping(
+    MayflyClient client, Duration resultLifetime, Adoptions adoptions, OutsideErrands errands) {
   private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
   private static final Duration CALL_EVERY = Duration.ofSeconds(5);
   private static final Duration ADOPT_EVERY = Duration.ofSeconds(1);
+  private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
   /** A statement that meets a conflict is planned again from its text, perhaps after hours. */
   private static final Duration STATEMENT_LIFETIME = Duration.ofDays(1);
@@ -36,6 +38,7 @@ record Housekeeping(MayflyClient client, Duration resultLifetime, Adoptions adop
   void start() {
     repeat("call the leader", CALL_EVERY, () -> client.api().cluster());
     repeat("ask for tries that are due", ADOPT_EVERY, adoptions::takeUp);
+    repeat("ask for work at other catalogs", ASK_AGAIN, errands::serve);
     repeat("delete what has expired", resultLifetime.dividedBy(10), this::sweep);
     repeat(
         "drop the answers that have expired",

@@ -145,6 +145,11 @@ public final class CatalogObjects {
     return turn == 0 ? key : key + " ".repeat(200) + turn;
   }
 
+  /** Whether a commit's spelling of its key is that of this key, at any turn. */
+  public static boolean isTurnOf(String key, String spelling) {
+    return spelling.equals(key) || spelling.startsWith(key + " ".repeat(200));
+  }
+
   /** A key is spent at most once in an era, so this is only ever written with one byte string. */
   public static String markKey(String key, long era) {
     return MARKS

@@ -70,6 +70,11 @@ public final class Layout {
     return ROOT + "jobs/" + founderOf(job) + "/";
   }
 
+  /** The folder of a job's own among the files of another catalog's table, ending in a slash. */
+  public static String tableFolder(String ofTable, String job) {
+    return ofTable + "mayfly-" + founderOf(job) + "/";
+  }
+
   /** An id for a job that resumes another, and so has the same folder. */
   public static String heirOf(String job, long random) {
     return founderOf(job) + HEIR + HexFormat.of().toHexDigits(random, HEIR_DIGITS);

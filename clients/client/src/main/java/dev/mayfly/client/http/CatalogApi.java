@@ -12,8 +12,11 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Errand;
+import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import dev.mayfly.scheduler.api.catalog.SendNotes;
+import dev.mayfly.scheduler.api.catalog.Unsettled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -88,5 +91,26 @@ public final class CatalogApi {
     return leader
         .call(Request.write("POST", "/v1/catalog/key", question))
         .as(CommitKeyStatus.class);
+  }
+
+  /** For a gateway: waits a moment for work at other catalogs. */
+  public List<Errand> errands() throws IOException {
+    return List.of(
+        leader.call(Request.poll("/v1/errands", Duration.ofSeconds(2))).as(Errand[].class));
+  }
+
+  public void report(ErrandReport report) throws IOException {
+    var _ = leader.call(Request.write("POST", "/v1/errands", report));
+  }
+
+  /** The sealed commits to other catalogs whose outcomes are not known. For an administrator. */
+  public List<Unsettled> unsettled() throws IOException {
+    return List.of(leader.call(Request.get("/v1/unsettled")).as(Unsettled[].class));
+  }
+
+  /** Returns those that are left. */
+  public List<Unsettled> decide(Unsettled.Decision decision) throws IOException {
+    return List.of(
+        leader.call(Request.write("POST", "/v1/unsettled", decision)).as(Unsettled[].class));
   }
 }

@@ -165,6 +165,11 @@ final class BranchContext implements TaskContext {
   }
 
   @Override
+  public long sizeOf(String name) throws IOException {
+    return stage.sizeOf(name);
+  }
+
+  @Override
   public void annotate(StoredObject segment, byte[] note) {
     stage.annotate(segment, note);
   }

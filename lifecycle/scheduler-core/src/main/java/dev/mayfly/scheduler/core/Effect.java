@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.Errand;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public sealed interface Effect {
 
   /** What is known of a key of the catalog. */
   record KeyAnswer(long request, CommitKeyStatus status) implements Effect {}
+
+  /** What a gateway is to do at other catalogs, which may be nothing. */
+  record Errands(long request, List<Errand> errands) implements Effect {}
 
   /** A request is refused. */
   record Refuse(long request, Refusal refusal) implements Effect {}

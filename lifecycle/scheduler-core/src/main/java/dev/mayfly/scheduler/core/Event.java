@@ -11,6 +11,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,12 @@ public sealed interface Event {
       this(request, caller, key, false);
     }
   }
+
+  /** A gateway waits for work at other catalogs. Answered with {@link Effect.Errands}. */
+  record AskErrands(long request) implements Event {}
+
+  /** It is not answered, since an errand is handed out again until its report has counted. */
+  record Reported(ErrandReport report) implements Event {}
 
   /** Compares the log with the bucket. Answered with {@link Effect.Vouched} or a refusal. */
   record Vouch(long request, Kind kind) implements Event {

@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.api.catalog.Unsettled;
 import dev.mayfly.scheduler.core.leader.Leader;
 import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.core.report.JobRecord;
@@ -296,6 +297,11 @@ public final class SchedulerCore {
   /** Empty unless this member leads. */
   public List<WorkerStatus> workers() {
     return leader == null ? List.of() : leader.workers();
+  }
+
+  /** The requests to other catalogs that have no outcome yet. Empty unless this member leads. */
+  public List<Unsettled> unsettled() {
+    return leader == null ? List.of() : leader.unsettled();
   }
 
   /** Shows no fleet unless this member leads. */

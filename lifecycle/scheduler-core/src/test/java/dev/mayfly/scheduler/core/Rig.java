@@ -24,6 +24,7 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.catalog.Errand;
 import dev.mayfly.scheduler.core.leader.ending.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +61,7 @@ final class Rig {
   final Map<Long, String> functionOf = new HashMap<>();
   final List<Long> watched = new ArrayList<>();
   final List<String> uploads = new ArrayList<>();
+  final List<Errand> errands = new ArrayList<>();
   final List<Effect.Applied> applied = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   PublishedVersion published = PublishedVersion.getDefaultInstance();
@@ -471,6 +473,7 @@ final class Rig {
       case Effect.Answer answer -> answers.put(answer.request(), answer);
       case Effect.PutAnswer answer -> answers.put(answer.request(), answer);
       case Effect.KeyAnswer answer -> answers.put(answer.request(), answer);
+      case Effect.Errands answer -> errands.addAll(answer.errands());
       case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);
       case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);
       case Effect.Applied record -> applied.add(record);

@@ -32,6 +32,7 @@ import dev.mayfly.scheduler.server.metrics.MeteredStore;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import dev.mayfly.scheduler.server.upgrade.Upgrade;
 import dev.mayfly.scheduler.server.workers.WorkerPort;
+import dev.mayfly.storage.AnyBucket;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RemoteStore;
@@ -148,7 +149,8 @@ final class Scheduler implements AutoCloseable {
     Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
     StoredOutputs outputs = new StoredOutputs(store, options.sharedFolders());
-    Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store, outputs))::start);
+    Outside outside =
+        new Outside(invoker::invoke, own(new ChoreRunner(new AnyBucket(store), outputs))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
     Driver driver =
         own(

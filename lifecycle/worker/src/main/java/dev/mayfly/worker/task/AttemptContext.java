@@ -102,6 +102,18 @@ record AttemptContext(
   }
 
   @Override
+  public ObjectWriter createTableFile(String extension) throws IOException {
+    return grant.getTableFolder().isEmpty()
+        ? createSegment(extension)
+        : granted().createIn(grant.getTableFolder(), extension);
+  }
+
+  @Override
+  public long sizeOf(String name) throws IOException {
+    return reads.sizeOf(name);
+  }
+
+  @Override
   public void annotate(StoredObject segment, byte[] note) {
     if (note.length > NOTE_BYTES) {
       throw new BadInputException(

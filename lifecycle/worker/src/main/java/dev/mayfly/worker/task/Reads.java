@@ -8,6 +8,7 @@ import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Slice;
+import dev.mayfly.storage.AnyBucket;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.Keys;
@@ -138,6 +139,23 @@ final class Reads {
           .toList();
     } catch (IOException e) {
       throw new StorageException("list", prefix, e, S3Store.isDenial(e));
+    } finally {
+      activity.readAnswered();
+    }
+  }
+
+  long sizeOf(String name) throws IOException {
+    activity.checkLive();
+    activity.read();
+    activity.awaitsRead(name);
+    try {
+      return new AnyBucket(store)
+          .head(name)
+          .map(ObjectInfo::size)
+          .orElseThrow(() -> new BadInputException(name + " is missing"));
+    } catch (IOException e) {
+      throw new StorageException(
+          "read", name, e, e instanceof ReadDeniedException || S3Store.isDenial(e));
     } finally {
       activity.readAnswered();
     }

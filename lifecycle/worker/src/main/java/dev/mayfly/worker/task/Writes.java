@@ -7,8 +7,11 @@ import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Bundles;
+import dev.mayfly.storage.AnyBucket;
+import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.LastingPut;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -107,6 +110,13 @@ final class Writes {
 
   /** A stage whose segments are published has room in the log only if they are a query's answer. */
   ObjectWriter createSegment(String extension, boolean passing) throws IOException {
+    requireExtension(extension);
+    Writer writer = create(extension, true);
+    writer.mayBeLogged = passing || publishes;
+    return writer;
+  }
+
+  private static void requireExtension(String extension) {
     if (extension.isEmpty()
         || extension.length() > LONGEST_EXTENSION
         || !extension
@@ -116,9 +126,6 @@ final class Writes {
           "\"%s\" is not a file extension, which has up to %d letters, digits and dots"
               .formatted(extension, LONGEST_EXTENSION));
     }
-    Writer writer = create(extension, true);
-    writer.mayBeLogged = passing || publishes;
-    return writer;
   }
 
   /** From now on it writes a table's metadata, on which the next commit will build. */
@@ -149,6 +156,16 @@ final class Writes {
   private synchronized Writer create(String extension, boolean segment) throws IOException {
     activity.checkLive();
     Writer writer = new Writer(folder + created++ + "." + extension, segment);
+    open.add(writer);
+    return writer;
+  }
+
+  /** A segment in this attempt's folder under another one than the job's. It is never logged. */
+  synchronized ObjectWriter createIn(String other, String extension) throws IOException {
+    requireExtension(extension);
+    activity.checkLive();
+    String attempt = folder.substring(folder.lastIndexOf('/', folder.length() - 2) + 1);
+    Writer writer = new Writer(other + attempt + created++ + "." + extension, true);
     open.add(writer);
     return writer;
   }
@@ -456,7 +473,10 @@ final class Writes {
         activity.ledger.wrote(length, System.nanoTime() - began);
       } catch (IOException e) {
         abort();
-        throw new CompletionException(new StorageException("write", key, e));
+        // Nobody expects the cluster's own bucket to deny it for long.
+        boolean denied =
+            BucketKey.parse(key) != null && (S3Store.isDenial(e) || S3Store.lacksBucket(e));
+        throw new CompletionException(new StorageException("write", key, e, denied));
       } finally {
         activity.answered();
         activity.ledger.writing(-1);
@@ -465,13 +485,13 @@ final class Writes {
 
     private ObjectStore.Upload upload() throws IOException {
       if (upload == null) {
-        upload = sandbox.store().upload(key);
+        upload = new AnyBucket(sandbox.store()).upload(key);
       }
       return upload;
     }
 
     private void put(byte[] whole) throws IOException {
-      ObjectStore store = sandbox.store();
+      ObjectStore store = new AnyBucket(sandbox.store());
       etag = publishes && segment ? LastingPut.put(store, key, whole) : store.put(key, whole);
     }
 

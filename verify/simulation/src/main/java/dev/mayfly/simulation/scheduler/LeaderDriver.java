@@ -137,6 +137,7 @@ final class LeaderDriver {
       case Effect.Invoke(long invocation, String function, _) -> invoke(invocation, function);
       case Effect.Answer answer -> reply(answer.request(), answer);
       case Effect.KeyAnswer answer -> reply(answer.request(), answer);
+      case Effect.Errands answer -> reply(answer.request(), answer);
       case Effect.PutAnswer answer -> reply(answer.request(), answer);
       case Effect.Vouched vouched -> reply(vouched.request(), vouched);
       case Effect.Refuse refusal -> reply(refusal.request(), refusal);

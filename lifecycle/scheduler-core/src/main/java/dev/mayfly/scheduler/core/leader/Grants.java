@@ -59,6 +59,7 @@ record Grants(
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
             .setMeanTimeToLossMs(meanTimeToLossMs(task.stage()));
+    task.job().tableFolder().ifPresent(grant::setTableFolder);
     if (task.head() != null) {
       grant.setHead(task.head());
     }

@@ -9,6 +9,8 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.api.catalog.ErrandReport;
+import dev.mayfly.scheduler.api.catalog.Unsettled;
 import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -47,6 +49,7 @@ import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -78,6 +81,7 @@ public final class Leader {
   private final KeyMarkWriter keyMarks;
   private final CapCopies caps;
   private final Janitor janitor;
+  private final OutsideSweeps outside;
   private final Requests requests;
   private final PutRequests puts;
   private final Billing billing;
@@ -175,6 +179,7 @@ public final class Leader {
     janitor = new Janitor(context, chores, vouching, memory);
     requests = new Requests(context, vouching, memory, room, this::report, this::expect);
     puts = new PutRequests(context);
+    outside = new OutsideSweeps(context, chores);
     vouching.start();
     vouching.whenTrusted(caps::tick);
     for (Job job : state.activeJobs()) {
@@ -226,6 +231,8 @@ public final class Leader {
       case Event.Prune request -> requests.prune(request);
       case Event.Put request -> puts.received(request);
       case Event.AskKey request -> keyInquiries.received(request);
+      case Event.AskErrands request -> transactions.errands().received(request);
+      case Event.Reported(ErrandReport report) -> transactions.errands().received(report);
       case Event.Vouch request -> inquiries.received(request);
       case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
     }
@@ -272,6 +279,7 @@ public final class Leader {
     if (record.hasCommit()) {
       attempts.commitDecided(record.getCommit(), verdict);
     }
+
     changes.forEach(change -> billing.observe(change, record.getAtMs()));
     changes.forEach(change -> context.serve(change.job(), () -> follow(change)));
     switch (record.getChangeCase()) {
@@ -280,7 +288,12 @@ public final class Leader {
       case GRANT -> attempts.grantDecided(record.getGrant());
       case SPLIT -> splitDecided(record.getSplit());
       case EXPIRE -> janitor.decided(record.getExpire().getJob());
-      case SWEPT -> janitor.decided(record.getSwept().getJob());
+      case SWEPT -> {
+        janitor.decided(record.getSwept().getJob());
+        Optional.ofNullable(context.state.job(record.getSwept().getJob()))
+            .filter(Job::swept)
+            .ifPresent(outside::sweep);
+      }
       case FORGET -> janitor.decided(record.getForget().getJob());
       case CATALOG -> {
         transactions.decided(record.getCatalog());
@@ -323,7 +336,10 @@ public final class Leader {
         }
         advance(job);
       }
-      case Change.Granted(Lease lease) -> attempts.granted(lease);
+      case Change.Granted(Lease lease) -> {
+        outside.granted(lease);
+        attempts.granted(lease);
+      }
       case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> {
@@ -342,7 +358,10 @@ public final class Leader {
         publisher.advance(job);
       }
       case Change.StagedAgain(Job job) -> stages.reopen(job, List.of(job.stages().getLast()));
-      case Change.Sealed(Job job) -> publisher.advance(job);
+      case Change.Sealed(Job job) -> {
+        outside.sealed(job);
+        publisher.advance(job);
+      }
       case Change.JobEnded(Job job) -> {
         stages.reopen(job, job.stages());
         queue.close(job);
@@ -352,6 +371,7 @@ public final class Leader {
         publisher.jobEnded(job);
         transactions.jobEnded(job);
         janitor.jobEnded(job);
+        outside.sweep(job);
         FailedSends.of(context.state, job)
             .ifPresent(send -> chores.runForAll(new Effect.Put(send.key(), send.bytes()), _ -> {}));
         context.emit(new Effect.JobEnded(job.id()));
@@ -397,6 +417,10 @@ public final class Leader {
   /** When its latest comparison of the two began, in Unix milliseconds, or zero. */
   public long lookedAtMs() {
     return vouching.lookedAtMs();
+  }
+
+  public List<Unsettled> unsettled() {
+    return transactions.errands().unsettled();
   }
 
   public List<WorkerStatus> workers() {

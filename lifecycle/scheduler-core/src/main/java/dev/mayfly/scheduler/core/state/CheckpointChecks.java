@@ -65,6 +65,7 @@ final class CheckpointChecks {
   private static boolean namesOnlyItsOwn(Lease lease, Checkpoint checkpoint) {
     String attempt = Layout.attemptFolder(lease.token(), lease.worker());
     String folder = Layout.jobFolder(lease.task().job().id()) + attempt;
+    String tableFolder = lease.task().job().tableFolder().map(own -> own + attempt).orElse(folder);
     Checkpoint head =
         Objects.requireNonNullElse(lease.task().head, Checkpoint.getDefaultInstance());
     Blob state = checkpoint.getState();
@@ -76,7 +77,9 @@ final class CheckpointChecks {
     Set<ObjectRef> inherited = new HashSet<>(head.getKeptList());
     Set<String> whole = new HashSet<>(head.getKeptFoldersList());
     return checkpoint.getSegmentsList().stream()
-            .allMatch(segment -> segment.getKey().startsWith(folder))
+            .allMatch(
+                segment ->
+                    segment.getKey().startsWith(folder) || segment.getKey().startsWith(tableFolder))
         && checkpoint.getFindings().getSetAsideList().stream()
             .flatMap(each -> each.getListsList().stream())
             .allMatch(list -> list.getKey().startsWith(folder))

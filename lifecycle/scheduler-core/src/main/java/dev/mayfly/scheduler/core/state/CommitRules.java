@@ -25,7 +25,6 @@ import dev.mayfly.scheduler.core.state.catalog.Room;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -42,6 +41,12 @@ final class CommitRules {
                   + " submit it again")
           .build();
 
+  private static final JobFailure LOST_OUTSIDE =
+      JobFailure.newBuilder()
+          .setMessage(
+              "the cluster lost part of its history, and holds no commit of this job; submit it"
+                  + " again, which is refused if the lost history has written its table")
+          .build();
   private static final JobFailure DAMAGED =
       JobFailure.newBuilder()
           .setMessage(
@@ -51,17 +56,21 @@ final class CommitRules {
 
   /** Whether an accepted loss has ended a job, or undone its success. */
   static boolean wasGivenUp(Job job) {
-    return LOST.equals(job.failure) || DAMAGED.equals(job.failure);
+    return LOST.equals(job.failure)
+        || LOST_OUTSIDE.equals(job.failure)
+        || DAMAGED.equals(job.failure);
   }
 
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
+  private final OutsideRules outside;
 
   CommitRules(State state, Consumer<Change> changes, Endings endings) {
     this.state = state;
     this.changes = changes;
     this.endings = endings;
+    outside = new OutsideRules(state, changes, endings);
   }
 
   /** Why a plan does not go with its reservation, if it does not. */
@@ -94,7 +103,9 @@ final class CommitRules {
     Job job = state.job(step.getJob());
     return switch (step.getStepCase()) {
       case SEAL -> job == null ? Verdict.REFUSED : seal(job, step.getSeal(), at);
-      case PUBLISH -> job == null ? Verdict.REFUSED : publish(job, step.getRound(), at);
+      case PUBLISH -> publish(step.getJob(), step.getRound(), at);
+      case BASE -> outside.base(job, step.getBase());
+      case SETTLE -> outside.settle(step.getSettle(), at);
       case FILED -> doneIf(!state.markers().accepting() && state.catalog.file(step.getFiled()));
       case REPEAT -> job == null ? Verdict.REFUSED : repeat(job, step.getRepeat(), at);
       case REJECT -> job == null ? Verdict.REFUSED : reject(job, step.getReject(), at);
@@ -117,7 +128,7 @@ final class CommitRules {
         state.pastMs = Math.max(state.pastMs, step.getPastMs());
         yield Verdict.DONE;
       }
-      default ->
+      case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }
@@ -188,7 +199,7 @@ final class CommitRules {
       return Verdict.REFUSED;
     }
     Optional<List<Job>> riders = Groups.ridersOf(job, state);
-    if (riders.isEmpty() || job.staged().hasOffer()) {
+    if (riders.isEmpty() || job.staged().hasOffer() || outside.isOvertaken(job)) {
       var _ = stageAgain(job, job.epoch);
       return Verdict.REFUSED;
     }
@@ -211,6 +222,9 @@ final class CommitRules {
     } catch (Obstacle obstacle) {
       stopAt(obstacle, job, proposal, at);
       return Verdict.REFUSED;
+    }
+    if (OutsideRules.hasRequest(job)) {
+      return outside.seal(job, commit.getSummary(), at);
     }
     if (seal.getKeepsOrigins()) {
       Stream<ReadSpec> reads =
@@ -267,12 +281,16 @@ final class CommitRules {
     if (!job.readyToSeal() || job.epoch != epoch || !job.stages.getLast().commits()) {
       return Verdict.REFUSED;
     }
+    resetCommitStage(job, changes);
+    return Verdict.DONE;
+  }
+
+  static void resetCommitStage(Job job, Consumer<Change> changes) {
     Stage stage = job.stages.getLast();
     stage.tasks.getFirst().reset();
     job.findings.rollBack(stage.index(), 0);
     job.epoch++;
     changes.accept(new Change.StagedAgain(job));
-    return Verdict.DONE;
   }
 
   /**
@@ -293,13 +311,15 @@ final class CommitRules {
         .isPresent();
   }
 
-  private Verdict publish(Job job, long round, long at) {
+  /** A commit about a request to another catalog may have no job, or one that it does not end. */
+  private Verdict publish(String name, long round, long at) {
     Optional<CatalogCommit> served =
-        state.markers().accepting() ? Optional.empty() : state.catalog.serve(job.id());
+        state.markers().accepting() ? Optional.empty() : state.catalog.serve(name);
     served.filter(_ -> round > 0).ifPresent(commit -> state.catalog.awaitFiling(commit, round));
     served.stream()
         .flatMap(commit -> CatalogObjects.summariesOf(commit).stream())
-        .map(summary -> Objects.requireNonNull(state.job(CatalogObjects.jobOf(summary))))
+        .flatMap(summary -> Stream.ofNullable(state.job(CatalogObjects.jobOf(summary))))
+        .filter(member -> member.state == JobState.PUBLISHING)
         .forEach(member -> endings.endJob(member, JobState.SUCCEEDED, at));
     return doneIf(served.isPresent());
   }
@@ -347,11 +367,17 @@ final class CommitRules {
     Set<CommitSummary> kept = new HashSet<>(restore.getKeptList());
     Set<CommitId> damaged = new HashSet<>(restore.getDamagedList());
     for (Job job : List.copyOf(state.jobs())) {
+      if (outside.keepsThroughLoss(job, at)) {
+        continue;
+      }
       boolean lacksFiles = damaged.contains(job.commit.getId());
       boolean counts = kept.contains(job.commit) && !lacksFiles;
       if (job.changesCatalog()
           && (kept.contains(job.commit) || !job.state.ended() || job.state == JobState.SUCCEEDED)) {
-        job.failure = counts ? null : lacksFiles ? DAMAGED : LOST;
+        job.failure =
+            counts
+                ? null
+                : lacksFiles ? DAMAGED : job.outsideTable().isPresent() ? LOST_OUTSIDE : LOST;
         job.rejection = Rejection.NOT_REJECTED;
         job.cancelledBy = "";
         JobState how = counts ? JobState.SUCCEEDED : JobState.FAILED;

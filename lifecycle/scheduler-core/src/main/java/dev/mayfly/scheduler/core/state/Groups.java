@@ -32,6 +32,7 @@ public final class Groups {
     }
     WriteSpec write = transaction.getWrites(0);
     return write.getAction() == WriteSpec.Action.COMMIT
+        && !write.hasOutside()
         && !write.hasRolledBackTo()
         && write.getPrivilegesList().equals(List.of(Right.INSERT))
         && transaction.getReadsList().stream()

@@ -7,6 +7,7 @@ import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.OutsideSpec;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
@@ -360,6 +361,21 @@ public final class Job {
   /** Empty if it has none, and before it starts and after it ends. */
   public TransactionSpec transaction() {
     return spec.getTransaction();
+  }
+
+  /** The table of another catalog that it writes, until it ends. */
+  public Optional<OutsideSpec> outsideTable() {
+    return Proposal.outsideTableOf(transaction());
+  }
+
+  /** What stands for its folder in the keys of the files that it writes for such a table. */
+  public Optional<String> tableFolder() {
+    return outsideTable().map(table -> Layout.tableFolder(table.getFolder(), id()));
+  }
+
+  /** Whether its commit stage may run on the metadata that the log has for it. */
+  public boolean hasOutsideBase() {
+    return transaction().hasBase() && transaction().getBase().getEpoch() == epoch;
   }
 
   /** Whether every other job with its transaction's key must wait for it to end. */

@@ -56,8 +56,10 @@ final class VouchingRules {
     state.markers().restartAt(floor);
     state.spentKeys().markAgain();
     for (Job job : List.copyOf(state.activeJobs())) {
-      endings.failJob(
-          job, "the cluster lost part of its history while this job ran; submit it again", at);
+      if (state.catalog.sealed().ledgers().requestOf(job.id()).isEmpty()) {
+        endings.failJob(
+            job, "the cluster lost part of its history while this job ran; submit it again", at);
+      }
     }
     endings.dropAllWork(at);
     // They may show rows that are now lost, or rest on rights that are.

@@ -31,7 +31,9 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
       Pattern.compile("GET /v1/(cluster|vouch|level|users)|POST /v1/(users|accept-loss)");
 
   private static final Pattern HOUSEKEEPING =
-      Pattern.compile("GET /v1/(cluster|vouch|due-tries)|POST /v1/(outputs/prune|answers/expire)");
+      Pattern.compile(
+          "GET /v1/(cluster|vouch|due-tries|errands)|POST"
+              + " /v1/(outputs/prune|answers/expire|errands)");
 
   /** A route that is not named here is closed to an untrusted token. */
   private static final Pattern OPEN_TO_ALL =

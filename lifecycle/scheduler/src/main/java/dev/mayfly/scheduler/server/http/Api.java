@@ -127,6 +127,7 @@ public final class Api implements RequestHandler, AutoCloseable {
         new StatementRoutes(services.driver(), services.log(), services.time(), services.outputs());
     TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
     UserRoutes people = new UserRoutes(services.driver(), services.log(), keeper);
+    OutsideRoutes outside = new OutsideRoutes(services.driver(), services.log());
     PutRoutes puts = new PutRoutes(services.driver());
     AnswerRoutes answers = new AnswerRoutes(services.driver(), services.log());
     CatalogRoutes catalog =
@@ -161,6 +162,10 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("POST /v1/catalog/read", ReserveRequest.MOST_BYTES, onLeader(catalog::read)),
             new Route("POST /v1/catalog/key", SMALL_BODY, onLeader(catalog::key)),
+            new Route("GET /v1/errands", 0, onLeader(outside::errands)),
+            new Route("POST /v1/errands", SMALL_BODY, onLeader(outside::report)),
+            new Route("GET /v1/unsettled", 0, onLeader(outside::unsettled)),
+            new Route("POST /v1/unsettled", SMALL_BODY, onLeader(outside::decide)),
             new Route("POST /v1/puts", NAMES_BODY, onLeader(puts::begin)),
             new Route("POST " + PUT + "/sending", SMALL_BODY, evenIfStale(puts::sending)),
             new Route("POST " + PUT + "/hold", SMALL_BODY, onLeader(puts::hold)),

@@ -82,7 +82,7 @@ final class SubmittedAttachments {
     }
   }
 
-  private static void checkUuid(String uuid) {
+  static void checkUuid(String uuid) {
     Json.check(UUID.matcher(uuid).matches(), "a table's uuid is no UUID");
   }
 

@@ -13,6 +13,8 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.Errand;
+import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -254,6 +256,15 @@ public final class Driver implements AutoCloseable {
     return send(number -> new Event.AskKey(number, caller, key, colleague), CommitKeyStatus.class);
   }
 
+  /** Waits a moment for work at other catalogs. Fails with a {@link RefusedException}. */
+  public CompletableFuture<List<Errand>> errands() {
+    return send(Event.AskErrands::new, Effect.Errands.class).thenApply(Effect.Errands::errands);
+  }
+
+  public void report(ErrandReport report) {
+    loop.post(() -> handle(new Event.Reported(report)));
+  }
+
   private <T> CompletableFuture<T> send(LongFunction<Event> request, Class<T> type) {
     long number = lastRequest.incrementAndGet();
     CompletableFuture<Object> answer = new CompletableFuture<>();
@@ -432,6 +443,7 @@ public final class Driver implements AutoCloseable {
       case Effect.Close(var connection) -> leading().links().close(connection);
       case Effect.Answer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.PutAnswer(var request, var status) -> leading().waiters().answer(request, status);
+      case Effect.Errands errands -> leading().waiters().answer(errands.request(), errands);
       case Effect.Vouched vouched -> leading().waiters().answer(vouched.request(), vouched);
       case Effect.KeyAnswer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.Refuse(var request, var refusal) -> leading().waiters().refuse(request, refusal);

@@ -35,6 +35,12 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public ObjectStore bucket(String name) {
+    ObjectStore other = store.bucket(name);
+    return other.equals(store) ? this : new MeteredStore(other, metrics);
+  }
+
+  @Override
   public boolean putCleanly(String key, byte[] bytes) throws IOException {
     return call("put", () -> store.putCleanly(key, bytes));
   }

@@ -80,6 +80,7 @@ final class CatalogRecovery {
   private final Set<CommitSummary> givenUpOfJobs = new LinkedHashSet<>();
 
   private final GivenUpCommits givenUp = new GivenUpCommits();
+  private final SurvivingLedgers ledgers = new SurvivingLedgers();
   private final EntryCommits ofEntries = new EntryCommits();
 
   private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
@@ -244,6 +245,7 @@ final class CatalogRecovery {
       givenUp.add(copy.getPrevious());
     }
     rights.giveUp(copy);
+    ledgers.giveUp(copy);
   }
 
   private boolean isLater(CommitId commit) {
@@ -524,6 +526,7 @@ final class CatalogRecovery {
     }
     return after
         .addAllDroppedRights(rights.ofDropped())
+        .addAllLedgers(ledgers.of(rebuilt, logged, shared.last(), report))
         .setLast(
             CommitId.newBuilder()
                 .setSequence(era)

@@ -72,6 +72,11 @@ final class LossReport {
     if (!commit.getKey().isEmpty()) {
       line.append(", with the key '%s'".formatted(commit.getKey()));
     }
+    if (!commit.getRequest().isEmpty()) {
+      line.append(
+          ", which is only the record of the request %s to another catalog"
+              .formatted(commit.getRequest()));
+    }
     if (!written.isEmpty()) {
       line.append(", to ")
           .append(String.join(" and ", written.stream().map(LossReport::spell).toList()));

@@ -227,7 +227,7 @@ public final class Vouching {
     }
   }
 
-  String cluster() {
+  public String cluster() {
     return cluster;
   }
 

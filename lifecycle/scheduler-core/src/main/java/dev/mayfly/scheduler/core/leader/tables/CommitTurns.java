@@ -48,7 +48,7 @@ final class CommitTurns {
       tables =
           job.transaction().getWritesList().stream()
               .filter(write -> write.getAction() == WriteSpec.Action.COMMIT)
-              .map(WriteSpec::getId)
+              .map(write -> write.hasOutside() ? write.getOutside().getUuid() : write.getId())
               .collect(Collectors.toSet());
     }
 

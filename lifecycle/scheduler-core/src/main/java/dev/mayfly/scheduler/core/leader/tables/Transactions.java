@@ -60,6 +60,7 @@ public final class Transactions {
   private final Summaries summaries;
   private final Deletions deletions;
   private final GrantorTrace grantors;
+  private final Errands errands;
   private final CommitTurns turns = new CommitTurns();
   private final Set<Job> admitted = new HashSet<>();
   private final KeyHolds holds = new KeyHolds();
@@ -67,6 +68,9 @@ public final class Transactions {
 
   /** Jobs that a commit is in the way of, until it is served. */
   private final Set<Job> awaitingRival = new LinkedHashSet<>();
+
+  /** Jobs whose keys a request to another catalog may yet spend. */
+  private final Set<Job> awaitingOutcome = new LinkedHashSet<>();
 
   /** Jobs whose seal is proposed, and whether the check of their objects still counts. */
   private final Map<Job, BooleanSupplier> sealing = new HashMap<>();
@@ -91,6 +95,7 @@ public final class Transactions {
     summaries = new Summaries(context, chores, vouching);
     deletions = new Deletions(context, chores, vouching, summaries);
     grantors = new GrantorTrace(context, chores, vouching);
+    errands = new Errands(context, vouching);
     if (catalog().rightsChanged() > catalog().lastServed().getSequence()) {
       judgeRunningJobs();
     }
@@ -100,6 +105,7 @@ public final class Transactions {
   public void tick() {
     filing.advance();
     deletions.tick();
+    errands.post();
     if (grantors.advance()) {
       wake(awaitingGrantors);
     }
@@ -127,6 +133,8 @@ public final class Transactions {
     }
     if (job.transaction().getKey().isEmpty()) {
       start(job, 0);
+    } else if (job.holdsKey() && errands.holdsKeyOf(job)) {
+      awaitingOutcome.add(job);
     } else if (job.holdsKey()) {
       lookForKey(job);
       // The sender of an open job acts on what its tasks have done.
@@ -340,7 +348,20 @@ public final class Transactions {
     if (doomed && !holds.isInDoubt(job) && !rejectIfOutdated(job)) {
       awaitingRival.add(job);
     }
-    return !doomed;
+    // What a gateway finds may fail the job, which a repeat must not report.
+    return !doomed && (job.outsideTable().isEmpty() || (holds.maySeal(job) && isReadyOutside(job)));
+  }
+
+  private boolean isReadyOutside(Job job) {
+    boolean ready = errands.isReady(job);
+    if (!ready) {
+      awaitingRival.add(job);
+    }
+    return ready;
+  }
+
+  public Errands errands() {
+    return errands;
   }
 
   /** Whether no other job is ahead of it in the line for its tables. */
@@ -353,7 +374,11 @@ public final class Transactions {
     if (awaitingGrantors.contains(job)) {
       return Optional.of("the leader to find who made the grants from before level 6");
     }
-    return holds.isWaiting(job)
+    Optional<String> outside = errands.waitOf(job);
+    if (outside.isPresent()) {
+      return outside;
+    }
+    return holds.isWaiting(job) || awaitingOutcome.contains(job)
         ? Optional.of("another job with its key to end")
         : turns
             .ahead(job)
@@ -407,7 +432,13 @@ public final class Transactions {
     } else if (step.hasPublish()) {
       wake(awaitingRival);
       summaries.advance();
+      List<Job> keyless = List.copyOf(awaitingOutcome);
+      awaitingOutcome.clear();
+      keyless.forEach(this::begin);
+    } else if (step.hasBase() && job != null) {
+      proceed.accept(job);
     }
+    errands.post();
     copies.advance();
   }
 
@@ -443,6 +474,7 @@ public final class Transactions {
   private void sealDecided(Job job, SealCommit seal) {
     BooleanSupplier unbroken = sealing.remove(job);
     if (job.state() == JobState.PUBLISHING) {
+      errands.sealed(job);
       // A revocation that changes no entry may still count for one that has gone.
       if (catalog().rightsChanged() == job.commit().getId().getSequence()
           || job.transaction().getWritesList().stream()
@@ -477,6 +509,8 @@ public final class Transactions {
     admitted.remove(job);
     awaitingRival.remove(job);
     awaitingGrantors.remove(job);
+    awaitingOutcome.remove(job);
+    errands.jobEnded(job);
     sealing.remove(job);
     var _ = holds.takeHeldBack(job);
     turns.leave(job).forEach(proceed);

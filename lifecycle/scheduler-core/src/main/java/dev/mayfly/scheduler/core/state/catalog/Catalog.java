@@ -35,6 +35,8 @@ public final class Catalog {
   public Catalog(SavedCatalog saved) {
     served = new Entries(saved.getEntriesList());
     sealed = new Entries(saved.getEntriesList());
+    saved.getLedgersList().forEach(served.ledgers()::put);
+    saved.getLedgersList().forEach(sealed.ledgers()::put);
     lastServed = saved.getLast();
     unfiled = new ArrayList<>(saved.getUnfiledList());
     earlierEras = saved.getEarlierErasList();
@@ -52,6 +54,7 @@ public final class Catalog {
         .setLast(lastServed)
         .addAllPending(pending)
         .addAllUnfiled(unfiled)
+        .addAllLedgers(served.ledgers().all())
         .addAllEarlierEras(earlierEras)
         .setEra(era)
         .addAllReleases(releases.all())
@@ -67,6 +70,11 @@ public final class Catalog {
 
   public Entries sealed() {
     return sealed;
+  }
+
+  /** Whether a table of another catalog has no request, either sealed or still served. */
+  public boolean isSettled(String uuid) {
+    return !sealed.ledgers().of(uuid).hasUnsettled() && !served.ledgers().of(uuid).hasUnsettled();
   }
 
   public Releases releases() {

@@ -8,6 +8,7 @@ import dev.mayfly.proto.EntryObjects;
 import dev.mayfly.proto.LapsedGrants;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.OutsideSpec;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.SealCommit;
 import dev.mayfly.proto.StagedCommit;
@@ -16,6 +17,7 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -168,16 +170,14 @@ public final class Draft {
         !isOvertaken(write, before),
         Obstacle.Kind.CONFLICT,
         spell(write.getName()) + " has changed");
+    if (write.hasOutside()) {
+      requireFit(write.getOutside(), before);
+      return;
+    }
     CatalogRecord.Builder after = before.toBuilder();
     switch (write.getAction()) {
       case CREATE -> after = create(write, id, before);
-      case ALTER, COMMIT -> {
-        require(
-            write.getName().getCatalog().isEmpty(),
-            Obstacle.Kind.INVALID,
-            spell(write.getName()) + " has no head");
-        giveHead(after, write);
-      }
+      case ALTER, COMMIT -> giveHead(after, write);
       case RENAME -> {
         require(
             named(write.getNewName()).isEmpty(),
@@ -225,6 +225,36 @@ public final class Draft {
       after.setNamedAt(summary.getId().getSequence());
     }
     put(after.build());
+  }
+
+  /** A commit to another catalog changes no entry. The one that it names holds the rights to it. */
+  private void requireFit(OutsideSpec table, CatalogRecord governing) throws Obstacle {
+    require(
+        governing.getKind() != Kind.ATTACHED_TABLE
+            || governing.getAttachment().getUuid().equals(table.getUuid()),
+        Obstacle.Kind.INVALID,
+        "the grants on " + spell(table.getName()) + " were made on another table of that name");
+    require(
+        base.attachmentOf(table.getName()).getPrefixesList().stream()
+            .anyMatch(table.getFolder()::startsWith),
+        Obstacle.Kind.INVALID,
+        table.getFolder() + " is under none of the prefixes of " + table.getName().getCatalog());
+    StagedCommit staged = proposal.staged();
+    if (staged != null && !hasConflict()) {
+      require(
+          staged.getTablesCount() == 1 && staged.getTables(0).getHead().isEmpty(),
+          Obstacle.Kind.INVALID,
+          "no commit stage made a request for " + spell(table.getName()));
+      for (ObjectRef file : unseen(staged.getTables(0).getAddedList(), new HashSet<>())) {
+        require(
+            !file.getKey().startsWith(Layout.ROOT),
+            Obstacle.Kind.INVALID,
+            spell(table.getName())
+                + " can't name "
+                + file.getKey()
+                + ", which is among the cluster's files");
+      }
+    }
   }
 
   /** A restore knows by these what has become of an entry, however often it was replaced. */

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state.catalog;
 
+import dev.mayfly.proto.AttachmentSpec;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.NameSpec;
@@ -22,11 +23,16 @@ public final class Entries {
 
   private final NavigableMap<NameSpec, CatalogRecord> byName = new TreeMap<>(ORDER);
   private final Map<String, CatalogRecord> byId = new HashMap<>();
+  private final Ledgers ledgers = new Ledgers();
   final Shares count = new Shares();
   final Shares bytes = new Shares();
 
   public Entries(Collection<CatalogRecord> entries) {
     entries.forEach(this::add);
+  }
+
+  public Ledgers ledgers() {
+    return ledgers;
   }
 
   public @Nullable CatalogRecord byId(String id) {
@@ -51,6 +57,12 @@ public final class Entries {
                     && entry.getName().getSchema().equals(schema));
   }
 
+  /** That of the catalog which holds a name. It is empty if there is none. */
+  public AttachmentSpec attachmentOf(NameSpec name) {
+    CatalogRecord catalog = byName.get(name.toBuilder().clearSchema().clearName().build());
+    return catalog == null ? AttachmentSpec.getDefaultInstance() : catalog.getAttachment();
+  }
+
   /** The entries for an attached catalog's schemas and tables. */
   Stream<CatalogRecord> inCatalog(NameSpec catalog) {
     return byName.tailMap(catalog, false).values().stream()
@@ -71,6 +83,9 @@ public final class Entries {
     commit.getDroppedList().forEach(entry -> remove(byId.get(entry.getId())));
     commit.getChangedList().forEach(entry -> remove(byId.get(entry.getId())));
     commit.getChangedList().forEach(this::add);
+    if (commit.hasLedger()) {
+      ledgers.put(commit.getLedger());
+    }
   }
 
   private void add(CatalogRecord entry) {

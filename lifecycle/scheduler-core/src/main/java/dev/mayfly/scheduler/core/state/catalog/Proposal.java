@@ -3,6 +3,9 @@ package dev.mayfly.scheduler.core.state.catalog;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.OutsideBase;
+import dev.mayfly.proto.OutsideSpec;
+import dev.mayfly.proto.PropertySpec;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TableBase;
 import dev.mayfly.proto.TransactionSpec;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,15 @@ public record Proposal(
     return transaction.getWritesCount() > 0 || !transaction.getKey().isEmpty();
   }
 
+  /** The table of another catalog that a transaction writes, which is then all that it writes. */
+  public static Optional<OutsideSpec> outsideTableOf(TransactionSpec transaction) {
+    return transaction.getWritesList().stream()
+        .limit(1)
+        .filter(WriteSpec::hasOutside)
+        .map(WriteSpec::getOutside)
+        .findAny();
+  }
+
   /** The id of the entry that one of its writes makes or changes. */
   public String idOf(int write) {
     WriteSpec spec = transaction.getWrites(write);
@@ -43,7 +56,10 @@ public record Proposal(
 
   /** The head that the client has stored for a write. */
   ObjectRef uploadOf(WriteSpec write) {
-    UploadSpec upload = write.getHead();
+    return objectOf(write.getHead());
+  }
+
+  private ObjectRef objectOf(UploadSpec upload) {
     return ObjectRef.newBuilder()
         .setKey(Layout.jobFolder(job) + upload.getName())
         .setSize(upload.getSize())
@@ -104,6 +120,10 @@ public record Proposal(
 
   /** What its commit stage is to build on. A table that has gone has no head. */
   public List<TableBase> basesIn(Entries entries) {
+    Optional<OutsideSpec> outside = outsideTableOf(transaction);
+    if (outside.isPresent()) {
+      return transaction.hasBase() ? List.of(baseOf(outside.get())) : List.of();
+    }
     List<TableBase> bases = new ArrayList<>();
     for (int index = 0; index < transaction.getWritesCount(); index++) {
       WriteSpec write = transaction.getWrites(index);
@@ -119,5 +139,17 @@ public record Proposal(
       }
     }
     return bases;
+  }
+
+  /** Its version says for which of the job's epochs it was loaded, and the result repeats that. */
+  private TableBase baseOf(OutsideSpec table) {
+    OutsideBase base = transaction.getBase();
+    return TableBase.newBuilder()
+        .setId(table.getUuid())
+        .setVersion(base.getEpoch() + 1L)
+        .setHead(objectOf(base.getMetadata()))
+        .setMark(
+            PropertySpec.newBuilder().setName(base.getProperty()).setValue(base.getNextCommit()))
+        .build();
   }
 }
