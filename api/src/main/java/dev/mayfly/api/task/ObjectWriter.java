@@ -12,6 +12,12 @@ public abstract class ObjectWriter extends OutputStream {
   public abstract String key();
 
   /**
+   * Says, before the first byte, about how many will be written. A large object then takes fewer
+   * requests.
+   */
+  public void expect(long bytes) {}
+
+  /**
    * Ends the object. The task may read it back at once.
    *
    * @param rows the number of rows in it, for the manifest

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param writesPerSecond likewise
  * @param latency until a read's first byte
  * @param share the part of the store's rates that other jobs leave to this one, up to 1
+ * @param scratchBuckets those that hold exchanges and spills, each of which has these request rates
  */
 public record Speeds(
     double linkBytesPerSecond,
@@ -20,10 +21,29 @@ public record Speeds(
     double readsPerSecond,
     double writesPerSecond,
     Duration latency,
-    double share) {
+    double share,
+    int scratchBuckets) {
   /** Functions with 2 GB, and four fifths of the requests that S3 serves under one prefix. */
   public static final Speeds CLOUD =
       new Speeds(78_125_000, Double.POSITIVE_INFINITY, 4400, 2800, Duration.ofMillis(30), 1);
+
+  /** With no scratch buckets. */
+  public Speeds(
+      double linkBytesPerSecond,
+      double storeBytesPerSecond,
+      double readsPerSecond,
+      double writesPerSecond,
+      Duration latency,
+      double share) {
+    this(
+        linkBytesPerSecond,
+        storeBytesPerSecond,
+        readsPerSecond,
+        writesPerSecond,
+        latency,
+        share,
+        0);
+  }
 
   /** Scans read evenly, so they need none of the fifth that the budget keeps for bursts. */
   public double scanReadsPerSecond() {

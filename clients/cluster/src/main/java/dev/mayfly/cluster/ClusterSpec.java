@@ -88,6 +88,12 @@ public record ClusterSpec(
         Integer.parseInt(optionsOf(Role.SCHEDULER).getOrDefault("slots", "0")));
   }
 
+  int scratchBuckets() {
+    String count = optionsOf(Role.SCHEDULER).getOrDefault("scratch-buckets", "0");
+    require(count.matches("[0-9]{1,9}"), "the number of scratch buckets can't be '" + count + "'");
+    return Integer.parseInt(count);
+  }
+
   Map<String, String> optionsOf(Role role) {
     return options.getOrDefault(role, Map.of());
   }

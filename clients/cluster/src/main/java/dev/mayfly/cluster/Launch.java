@@ -8,6 +8,7 @@ import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.ScratchBuckets;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -210,10 +211,11 @@ record Launch(Path folder, ClusterSpec spec) {
     return cluster;
   }
 
-  private static void ensureBucket(StorageSettings settings, RetryLimits patience)
-      throws IOException {
+  private void ensureBucket(StorageSettings settings, RetryLimits patience) throws IOException {
+    int scratchBuckets = spec.scratchBuckets();
+    ScratchBuckets.check(settings, scratchBuckets);
     try (RemoteStore store = Stores.open(settings, patience)) {
-      store.ensureBucket();
+      store.ensureBuckets(scratchBuckets);
     }
   }
 }

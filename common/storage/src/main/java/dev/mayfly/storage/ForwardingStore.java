@@ -166,6 +166,12 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public ObjectStore scratch(int number) {
+    ObjectStore other = behind.scratch(number);
+    return other.equals(behind) ? this : other;
+  }
+
+  @Override
   public void expectWritesAt(long bytesPerSecond) {
     behind.expectWritesAt(bytesPerSecond);
   }

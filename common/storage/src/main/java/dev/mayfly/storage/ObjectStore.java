@@ -197,6 +197,11 @@ public interface ObjectStore {
     throw new UnsupportedOperationException("this store has only one bucket");
   }
 
+  /** One of its scratch buckets. A store that can have none gives itself. */
+  default ObjectStore scratch(int number) {
+    return this;
+  }
+
   /**
    * Says how fast other clients' large writes go at present. A store that repeats late requests
    * then takes a write for hung after a few times its usual time.
@@ -229,7 +234,9 @@ public interface ObjectStore {
      */
     public void preview(InputStream bytes, long size) throws IOException {}
 
-    /** Writes {@link #PART_BYTES} that more will follow, so they can be sent at once. */
+    /**
+     * Writes bytes that can be sent at once as one part, if they are at least {@link #PART_BYTES}.
+     */
     public void writePart(byte[] part) throws IOException {
       write(part);
     }

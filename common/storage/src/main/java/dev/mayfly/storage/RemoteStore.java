@@ -9,6 +9,14 @@ public interface RemoteStore extends ObjectStore, AutoCloseable {
   /** Creates the bucket unless it exists, waiting for a store that is still starting. */
   void ensureBucket() throws IOException;
 
+  /** The same for the bucket and so many scratch buckets. */
+  default void ensureBuckets(int scratchBuckets) throws IOException {
+    ensureBucket();
+    for (int number = 1; number <= scratchBuckets; number++) {
+      bucket(StorageSettings.scratchBucket(settings().bucket(), number)).ensureBucket();
+    }
+  }
+
   /** The requests sent since this store was made. */
   RequestCounts requests();
 

@@ -89,6 +89,11 @@ public record StorageSettings(
         StoreKind.fromEnvironment(environment));
   }
 
+  /** The name of a cluster's scratch bucket. They are numbered from one. */
+  public static String scratchBucket(String ownBucket, int number) {
+    return ownBucket + "-scratch-" + number;
+  }
+
   public StorageSettings withBucket(String name) {
     return new StorageSettings(endpoints, name, region, credentials, proxy, tls, kind, clock);
   }

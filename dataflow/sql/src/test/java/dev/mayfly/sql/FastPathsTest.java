@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.Answers;
@@ -68,7 +69,22 @@ final class FastPathsTest {
       """;
 
   /** A scan of JSON has none of the shortcuts of a scan of Parquet. */
-  private record Way(String format, Costs costs, Tuning tuning, int heapMb) {}
+  private record Way(String format, Costs costs, Tuning tuning, int heapMb, int slots) {
+    Way(String format, Costs costs, Tuning tuning, int heapMb) {
+      this(format, costs, tuning, heapMb, 4);
+    }
+  }
+
+  /** With so many slots, a level of mergers writes more buckets than one note could list. */
+  private static final Way ON_A_FLEET =
+      new Way(
+          "json",
+          new Costs(1e-2, 1e-3, 100, 0.002, 0.03, 0.4, 0, 0.002, 2),
+          new Tuning(40_000, 0),
+          1,
+          5000);
+
+  private static final int QUERIES_ON_A_FLEET = Integer.getInteger("mayfly.fleetQueries", 4);
 
   private static final List<Way> WAYS =
       List.of(
@@ -82,14 +98,27 @@ final class FastPathsTest {
 
   @Test
   void everyWayToRunAQueryAgreesWithDuckDb(@TempDir Path folder) throws Exception {
+    compare(QUERIES, WAYS, folder);
+    assertThat(String.join("\n", stages)).contains("broadcast join", "partitioned join");
+  }
+
+  @Test
+  void soDoThePlansOfALargeFleet(@TempDir Path folder) throws Exception {
+    compare(QUERIES_ON_A_FLEET, List.of(ON_A_FLEET), folder);
+    assertThat(stages)
+        .anyMatch(stage -> stage.contains(" merge ("))
+        .anyMatch(stage -> Integer.parseInt(stage.split(" ", 2)[0]) > Buckets.MOST_IN_A_SEGMENT);
+  }
+
+  private void compare(int queries, List<Way> ways, Path folder) throws Exception {
     List<String> failures = new ArrayList<>();
     try (DuckDb duck = new DuckDb(List.of())) {
       store(duck, "t", 12_000, folder);
       store(duck, "u", 8_000, folder);
-      for (int seed = FIRST; seed < FIRST + QUERIES; seed++) {
+      for (int seed = FIRST; seed < FIRST + queries; seed++) {
         String query = new RandomUneven(seed).query();
         List<List<Object>> expected = duck.query(withZonesApart(query));
-        for (Way way : WAYS) {
+        for (Way way : ways) {
           try {
             check(query, expected, way, seed);
           } catch (AssertionError | RuntimeException | IOException e) {
@@ -99,7 +128,6 @@ final class FastPathsTest {
       }
     }
     assertThat(failures).withFailMessage(() -> String.join("\n", failures)).isEmpty();
-    assertThat(String.join("\n", stages)).contains("broadcast join", "partitioned join");
   }
 
   private void store(DuckDb duck, String table, int rows, Path folder)
@@ -128,11 +156,11 @@ final class FastPathsTest {
     String tables = TABLE.formatted("t", way.format()) + TABLE.formatted("u", way.format());
     Plan plan = Sql.compile(tables + WITH_INSTANTS + query);
     Output job = new Output(plan, "csv", Map.of("header", "false"), way.tuning());
-    JobTester sized = tester.withHeap((long) way.heapMb() << 20);
+    JobTester sized = tester.withHeap((long) way.heapMb() << 20).withSlots(way.slots());
     // Batches and segments grow to their full sizes only where no fault cuts them short.
     JobOutput output =
         (seed % 3 == 0 ? sized.withFaults(seed) : sized)
-            .run(Planner.plan(job, tester.catalog(), way.costs()));
+            .run(Planner.plan(job, sized.catalog(), way.costs()));
     stages.addAll(output.stages());
     String csv =
         output.files().stream().map(JobOutput.DataFile::text).collect(Collectors.joining());

@@ -39,7 +39,8 @@ public record Scenario(
         usual.readsPerSecond(),
         usual.writesPerSecond(),
         usual.latencyMs(),
-        usual.findsReadRate());
+        usual.findsReadRate(),
+        usual.scratchBuckets());
   }
 
   /** The defaults, with enough functions of each size to start all slots at once. */

@@ -84,6 +84,9 @@ public final class DoctorCommand extends ReportingCommand {
       }
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
+        check(
+            "scratch buckets",
+            () -> ScratchCheck.of(bucket, client.api().cluster().speeds().scratchBuckets()));
         listLoops(client);
         TrialJob probe = new TrialJob(client);
         if (check("probe job", () -> probe.run(limit))) {

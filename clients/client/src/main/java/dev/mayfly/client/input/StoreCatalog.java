@@ -99,7 +99,8 @@ public final class StoreCatalog implements Catalog {
         set.readsPerSecond(),
         set.writesPerSecond(),
         Duration.ofMillis(set.latencyMs()),
-        share);
+        share,
+        set.scratchBuckets());
   }
 
   private StoreCatalog(
@@ -183,7 +184,8 @@ public final class StoreCatalog implements Catalog {
             speeds.readsPerSecond(),
             speeds.writesPerSecond(),
             speeds.latency(),
-            share);
+            share,
+            speeds.scratchBuckets());
     var workers = new TableListing.Workers(listers.jobs(), slots, listers.bucket());
     return new StoreCatalog(store, workers, shared, output, notices);
   }

@@ -46,6 +46,7 @@ public final class S3Store implements RemoteStore {
   private final S3Transport transport;
   private final CheckedReads checkedReads;
   private final Map<String, S3Store> others = new ConcurrentHashMap<>();
+  private final Map<Integer, S3Store> scratches = new ConcurrentHashMap<>();
 
   /** Only for {@code Stores}, which knows whether the store needs safeguards around this. */
   public S3Store(S3Transport transport) {
@@ -103,6 +104,17 @@ public final class S3Store implements RemoteStore {
         ? this
         : others.computeIfAbsent(
             name, _ -> new S3Store(new S3Transport(settings.withBucket(name), transport.patience)));
+  }
+
+  /** Its reads are not among {@link #sentReads}, by which scans share this bucket's rate. */
+  @Override
+  public S3Store scratch(int number) {
+    return scratches.computeIfAbsent(
+        number,
+        _ ->
+            new S3Store(
+                new S3Transport(
+                    transport, StorageSettings.scratchBucket(settings.bucket(), number))));
   }
 
   @Override

@@ -54,14 +54,14 @@ public final class S3Transport {
   final StoreKind kind;
 
   final StorageSettings settings;
-  final UsualWrites usualWrites = new UsualWrites();
+  final UsualWrites usualWrites;
 
   private final Function<String, TryCheck> lookUpChecks;
 
   private final SigV4 signer;
   private final EndpointDialer dialer;
   private final Liveness liveness;
-  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final List<Endpoint> endpoints;
 
   /** Starts anywhere, so that a storm of new workers does not all begin at the first endpoint. */
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
@@ -69,8 +69,8 @@ public final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong throttledReads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
-  private final AtomicLong sentBytes = new AtomicLong();
-  private final Set<S3Request> retrying = ConcurrentHashMap.newKeySet();
+  private final AtomicLong sentBytes;
+  private final Set<S3Request> retrying;
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
   private volatile DiskSeen disk = DiskSeen.NOTHING;
@@ -98,9 +98,28 @@ public final class S3Transport {
         new EndpointDialer(
             settings.tls(), settings.proxy(), settings.endpoints().size(), patience.repeatsLate());
     this.liveness = new Liveness(dialer, this::choose);
+    this.usualWrites = new UsualWrites();
+    this.sentBytes = new AtomicLong();
+    this.retrying = ConcurrentHashMap.newKeySet();
+    this.endpoints = new ArrayList<>();
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
     }
+  }
+
+  /** For another bucket, on the first one's connections and as a part of its traffic. */
+  S3Transport(S3Transport first, String bucket) {
+    this.lookUpChecks = first.lookUpChecks;
+    this.settings = first.settings.withBucket(bucket);
+    this.patience = first.patience;
+    this.kind = first.kind;
+    this.signer = first.signer;
+    this.dialer = first.dialer;
+    this.liveness = first.liveness;
+    this.usualWrites = first.usualWrites;
+    this.sentBytes = first.sentBytes;
+    this.retrying = first.retrying;
+    this.endpoints = first.endpoints;
   }
 
   /** The time by which it signs. */

@@ -87,7 +87,7 @@ public final class S3Upload extends ObjectStore.Upload {
   /** Sends it from where it lies, unless it has to be joined to other bytes. */
   @Override
   public void writePart(byte[] part) throws IOException {
-    if (buffered > 0 || part.length != partBytes()) {
+    if (buffered > 0 || part.length < partBytes()) {
       write(part);
     } else {
       sendPart(part, part.length);
@@ -101,7 +101,10 @@ public final class S3Upload extends ObjectStore.Upload {
       announced = new BlockChecksums(buffered);
       announced.add(buffer, buffered);
     }
-    sendPart(buffer, buffered);
+    checkOpen();
+    if (buffered > 0 || parts == 0) {
+      sendPart(buffer, buffered);
+    }
     ended = true;
     // Readers ignore the checksums of an object of another size.
     if (announced != null

@@ -22,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * large enough to be worth a reader's request. Fewer rows are saved as state.
  */
 public final class ExchangeWriter implements Sink {
-  /** A segment ends once it has this many bytes, or fewer if memory is short. */
+  /**
+   * A segment ends once it has this many bytes, unless the planner or the memory says otherwise.
+   */
   public static final long SEGMENT_BYTES = 128 << 20;
+
+  /** No segment is planned to be larger, since a task's last one is sent while its core idles. */
+  public static final long LARGEST_SEGMENT_BYTES = 512 << 20;
+
+  /** A hand-off has time to send this part of all that a life can. */
+  private static final int PARTS_OF_A_LIFE = 64;
 
   /** From here, a checkpoint ends the segment. Fewer rows are not worth their readers' requests. */
   private static final long CHECKPOINT_SEGMENT_BYTES = 1 << 20;
@@ -74,12 +82,14 @@ public final class ExchangeWriter implements Sink {
   private final Blocks codec = new Blocks();
   private final Batch staged;
   private final Dealer dealer;
+  private final long mostBytes;
   private final List<byte[]> blocks = new ArrayList<>();
   private GroupSketch groups = new GroupSketch();
   private long heapBytes;
   private long bytes;
   private long bytesInAll;
 
+  private @Nullable OutgoingSegment outgoing;
   private @Nullable Rehearsal rehearsal;
 
   ExchangeWriter(Spec spec, Setup setup, String extension) throws IOException {
@@ -94,6 +104,12 @@ public final class ExchangeWriter implements Sink {
             partitioner,
             spec.buckets(),
             Math.min(MOST_DEALT_BYTES, setup.memory() / 4));
+    // A table of totals takes its memory from the same share.
+    long room =
+        spec.groupKeys().length > 0
+            ? 0
+            : Math.min(roomIn(setup.heap()), setup.context().bytesInALife() / PARTS_OF_A_LIFE);
+    this.mostBytes = Math.min(spec.segmentBytes(), Math.max(room, setup.memory() / 2));
     StateReader saved = setup.saved();
     if (saved != null) {
       for (int count = saved.readInt(); count > 0; count--) {
@@ -102,6 +118,11 @@ public final class ExchangeWriter implements Sink {
       heapBytes = saved.readLong();
       saved.readFully(groups.registers());
     }
+  }
+
+  /** What a segment may take of a part's heap. Blocks never grow, so they use the room for that. */
+  public static long roomIn(long heap) {
+    return heap + heap / 3;
   }
 
   @Override
@@ -113,10 +134,10 @@ public final class ExchangeWriter implements Sink {
     }
     if (dealer.isFull()) {
       encodeStaged();
-      if (bytes > Math.min(spec.segmentBytes(), setup.memory() / 2)
-          || heapBytes > MOST_HEAP_BYTES) {
-        writeSegment();
+      if (bytes > mostBytes || heapBytes > MOST_HEAP_BYTES) {
+        endSegment();
       }
+      passOn();
     }
   }
 
@@ -166,59 +187,67 @@ public final class ExchangeWriter implements Sink {
   public boolean finish() throws IOException {
     encodeStaged();
     if (!blocks.isEmpty()) {
-      writeSegment();
+      endSegment();
     }
+    finishOutgoing();
     return true;
   }
 
-  private void writeSegment() throws IOException {
-    List<List<byte[]>> byBucket = new ArrayList<>();
-    for (int bucket = 0; bucket < spec.buckets(); bucket++) {
-      byBucket.add(new ArrayList<>());
-    }
-    int[] bucketRows = new int[spec.buckets()];
-    long rows = 0;
-    for (byte[] block : blocks) {
-      byBucket.get(Blocks.bucket(block)).add(block);
-      bucketRows[Blocks.bucket(block)] += Blocks.rows(block);
-      rows += Blocks.rows(block);
-    }
-    Compactor compactor =
-        spec.sortKeys().length > 0 && bytes >= Math.min(LEAST_COMPACTED_BYTES, setup.memory() / 16)
-            ? new Compactor(spec, setup.memory() / 4)
-            : null;
+  /** Makes the held blocks the outgoing segment. */
+  private void endSegment() throws IOException {
+    finishOutgoing();
     ObjectWriter out =
         extension.endsWith(PartKeeper.SUFFIX)
             ? setup.context().createSegment(extension)
             : setup.context().createPassingSegment(extension);
-    int[] bucketBytes = new int[spec.buckets()];
-    long offset = 0;
-    for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
-      List<byte[]> own = byBucket.get(bucket);
-      if (compactor != null) {
-        own = compactor.compact(own, bucket).stream().map(this::squeezed).toList();
-      }
-      long end = Blocks.write(out, offset, own);
-      bucketBytes[bucket] = (int) (end - offset);
-      offset = end;
+    boolean compacts =
+        spec.sortKeys().length > 0 && bytes >= Math.min(LEAST_COMPACTED_BYTES, setup.memory() / 16);
+    // A task's few totals are better sent in small parts, while the rest are being compacted.
+    if (!compacts || bytes > SEGMENT_BYTES) {
+      out.expect(bytes);
     }
-    StoredObject segment = out.finish(rows);
-    setup.context().annotate(segment, Contents.encode(heapBytes, groups, bucketBytes, bucketRows));
-    if (!extension.endsWith(PartKeeper.SUFFIX)) {
-      setup.context().allowBundling(segment);
-    }
+    Compactor compactor = compacts ? new Compactor(spec, setup.memory() / 4) : null;
+    OutgoingSegment.Packing packing =
+        (own, bucket) ->
+            compactor == null
+                ? own
+                : compactor.compact(own, bucket).stream().map(this::squeezed).toList();
+    outgoing = new OutgoingSegment(out, packing, blocks, spec.buckets(), heapBytes, groups);
     blocks.clear();
     groups = new GroupSketch();
     heapBytes = 0;
     bytes = 0;
   }
 
+  /** Writes enough of the outgoing segment to keep the link busy, and to make room for the next. */
+  private void passOn() throws IOException {
+    if (outgoing != null) {
+      long ahead = Math.min(SEGMENT_BYTES, setup.memory() / 2);
+      outgoing.shrinkTo(mostBytes - ahead - bytes);
+      if (outgoing.heldBytes() == 0) {
+        finishOutgoing();
+      }
+    }
+  }
+
+  private void finishOutgoing() throws IOException {
+    if (outgoing != null) {
+      StoredObject segment = outgoing.finish();
+      setup.context().annotate(segment, outgoing.note());
+      if (!extension.endsWith(PartKeeper.SUFFIX)) {
+        setup.context().allowBundling(segment);
+      }
+      outgoing = null;
+    }
+  }
+
   @Override
   public void save(StateWriter out) throws IOException {
     encodeStaged();
     if (bytes >= Math.min(CHECKPOINT_SEGMENT_BYTES, setup.memory() / 8)) {
-      writeSegment();
+      endSegment();
     }
+    finishOutgoing();
     out.writeInt(blocks.size());
     for (byte[] block : blocks) {
       out.writeArray(block);

@@ -14,11 +14,12 @@ public record TaskTag() implements Operator.Spec {
   @Override
   public Operator open(Operator input, Setup setup) {
     int bucket = bucketOf(setup.context()).from();
-    return new Routing(input, Buckets.MOST, (_, _) -> bucket);
+    return new Routing(input, Buckets.MOST_IN_A_SEGMENT, (_, _) -> bucket);
   }
 
   static Buckets bucketOf(TaskContext task) {
-    int bucket = Math.floorMod(Hasher.mix(Arrays.hashCode(task.payload())), Buckets.MOST);
-    return new Buckets(bucket, bucket + 1, Buckets.MOST);
+    int bucket =
+        Math.floorMod(Hasher.mix(Arrays.hashCode(task.payload())), Buckets.MOST_IN_A_SEGMENT);
+    return new Buckets(bucket, bucket + 1, Buckets.MOST_IN_A_SEGMENT);
   }
 }

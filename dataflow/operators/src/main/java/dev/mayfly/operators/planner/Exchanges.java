@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * goes through as many levels of mergers as {@link Levels} finds worth while.
  */
 final class Exchanges {
-  /** Any number of readers up to this can take an exchange without a level between. */
-  private static final int BUCKETS = 256;
+  /** So many readers can always take a measured exchange without a level between. */
+  private static final int BUCKETS = Levels.BUCKETS_PER_RANGE;
 
   /** A join's right side has a bucket for about this much of each segment. */
   private static final long BYTES_PER_SIDE_BUCKET = 16 << 10;
@@ -47,7 +47,13 @@ final class Exchanges {
   /** A task with more to send than this should not leave it all for its end. */
   private static final long BYTES_WORTH_A_FLUSH = 32 << 20;
 
-  private static final long LEAST_SEGMENT_BYTES = 16 << 20;
+  /**
+   * A merger with this part of {@link Costs#guessedBytes} is long, and its pieces have an eighth.
+   */
+  private static final int LONG_MERGER_PARTS = 4;
+
+  private static final int PIECES_OF_A_LONG_MERGER = 8;
+
   private static final int FEW_SEGMENTS = 16;
   private static final int MOST_LEVELS = 4;
   private static final int MOST_SORTED_COLUMNS = 4;
@@ -180,12 +186,27 @@ final class Exchanges {
   /** The first half of {@link #shuffle}. A cheap exchange has a bucket for each guessed reader. */
   Sent sendByKeys(Flow flow, Shuffle shuffle, boolean cheap) {
     return send(
-        flow, shuffle, cheap || sizes.settles(shuffle.keys()) ? guessReaders(shuffle) : BUCKETS);
+        flow,
+        shuffle,
+        cheap || sizes.settles(shuffle.keys()) ? guessReaders(shuffle) : bucketsFor(shuffle));
+  }
+
+  /** More buckets make smaller blocks, so it has only as many as there are requests to read. */
+  private int bucketsFor(Shuffle shuffle) {
+    int slots = sizes.slots();
+    long segment = Math.min(ExchangeWriter.LARGEST_SEGMENT_BYTES, shuffle.estimate() / slots);
+    double readers = (double) segment * costs.perByte() / (slots * costs.perReadOf(slots));
+    return shuffle.grouping() != null
+        ? BUCKETS
+        : Math.clamp(
+            Long.highestOneBit((long) (2 * Math.min(readers, slots - 1))),
+            BUCKETS,
+            Buckets.MOST_IN_A_SEGMENT);
   }
 
   /** Ends the flow of a partitioned join's left side, which will be measured. */
   Sent sendLeftSide(Flow flow, Shuffle shuffle) {
-    return send(flow, shuffle, ofLeftSide(flow.types(), shuffle, flow.width()));
+    return send(flow, shuffle, ofLeftSide(flow.types(), shuffle, flow.width()), true);
   }
 
   /** Where each task sends very many narrow rows, sorting leaves almost nothing of their keys. */
@@ -278,7 +299,8 @@ final class Exchanges {
               int segments = Math.max(1, size.segments());
               long tasks =
                   Math.min(sizes.slots(), costs.weight(size.bytes(), size.rows()) / leastWeight);
-              int groups = Math.clamp(tasks / ranges.size(), 1, Math.min(segments, Buckets.MOST));
+              int groups =
+                  Math.clamp(tasks / ranges.size(), 1, Math.min(segments, Levels.MOST_TASKS));
               return new Reading(ranges, groups, segments / groups, size.describe());
             });
     return listed(sent, reading, "read hot buckets").spreadOver(sizes.slots(), leastWeight);
@@ -418,14 +440,15 @@ final class Exchanges {
 
   /** Ends a flow with an exchange of this many buckets. */
   Sent send(Flow flow, Shuffle shuffle, int buckets) {
-    Grouping grouping = shuffle.grouping();
-    return send(
-        flow,
-        shuffle,
-        writer(grouping == null ? flow.types() : grouping.stateTypes(), shuffle, buckets));
+    return send(flow, shuffle, writer(flow, shuffle, buckets), true);
   }
 
-  private Sent send(Flow flow, Shuffle shuffle, ExchangeWriter.Spec writer) {
+  private static ExchangeWriter.Spec writer(Flow flow, Shuffle shuffle, int buckets) {
+    Grouping grouping = shuffle.grouping();
+    return writer(grouping == null ? flow.types() : grouping.stateTypes(), shuffle, buckets);
+  }
+
+  private Sent send(Flow flow, Shuffle shuffle, ExchangeWriter.Spec writer, boolean mergesEarly) {
     Grouping grouping = shuffle.grouping();
     List<Type> types = writer.types();
     int buckets = writer.buckets();
@@ -433,9 +456,10 @@ final class Exchanges {
         new Shuffle(
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());
     boolean large =
-        shuffle.estimate() > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
-    boolean plain = grouping == null && writer.sortKeys().length == 0;
-    Sink.Spec sink = sink(shuffle, plain ? writer.withSegmentsOf(segmentBytes()) : writer);
+        mergesEarly
+            && shuffle.estimate()
+                > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
+    Sink.Spec sink = sink(shuffle, grouping == null ? sized(writer) : writer);
     TaskGraph.Stage merging = large ? merging(types, buckets, again, writer) : null;
     if (!flow.isForked()) {
       int stage = stages.close(flow, sink, flow.canBeSplit() ? merging : null);
@@ -450,14 +474,11 @@ final class Exchanges {
         List.of(first, second), false, flow.width() + rest.width(), types, buckets, again);
   }
 
-  /**
-   * A segment is sent while the next is made, but a task's last one with its core idle. So they are
-   * small where the fleet leaves requests to spare.
-   */
-  private long segmentBytes() {
-    double bytesPerRead = sizes.slots() * costs.perRequest() / costs.perByte();
-    long wanted = (long) (bytesPerRead * BUCKETS);
-    return Math.clamp(wanted, LEAST_SEGMENT_BYTES, ExchangeWriter.SEGMENT_BYTES);
+  /** Sorted rows pack the better the more there are, so their segments are never small. */
+  private ExchangeWriter.Spec sized(ExchangeWriter.Spec writer) {
+    long bytes = costs.segmentBytes(sizes.slots(), Math.max(BUCKETS, writer.buckets()));
+    return writer.withSegmentsOf(
+        writer.sortKeys().length == 0 ? bytes : Math.max(bytes, writer.segmentBytes()));
   }
 
   private static Sink.Spec sink(Shuffle shuffle, Sink.Spec writer) {
@@ -503,18 +524,31 @@ final class Exchanges {
           mayForesee
               ? stages.decide(() -> readings.foresee(current, step, readers))
               : Foreseen.NOTHING;
-      // Every piece of a split merger would be one more segment for each reader to fetch from.
-      Flow mergers =
-          shrinks(sent.shuffle())
-              ? listed(new MergeSource.ListedSpec(sent.types()), sent, reading, "merge")
-                  .unsplittable()
-              : listed(sent, reading, "merge").unsplittableOnceCut();
-      sent = send(mergers, sent.shuffle(), step.buckets());
+      Flow mergers = mergers(sent, reading);
+      // An early merge would mix their ranges.
+      sent = send(mergers, sent.shuffle(), writer(mergers, sent.shuffle(), step.buckets()), false);
       if (foreseen.isKnown()) {
         return new Narrowed(sent, foreseen);
       }
     }
     return new Narrowed(sent, Foreseen.NOTHING);
+  }
+
+  /**
+   * Every piece of a split merger is one more segment for each reader to fetch from. That counts
+   * for less than the redo of a long one that is lost.
+   */
+  private Flow mergers(Sent sent, Reading reading) {
+    if (shrinks(sent.shuffle())) {
+      return listed(new MergeSource.ListedSpec(sent.types()), sent, reading, "merge")
+          .unsplittable();
+    }
+    Flow flow = listed(sent, reading, "merge");
+    long each = stages.decide(() -> stages.measure(sent).bytes()) / flow.width();
+    double least = (double) costs.guessedBytes() / LONG_MERGER_PARTS;
+    return (double) each > least
+        ? flow.splitsIntoAtLeast(least / PIECES_OF_A_LONG_MERGER / (double) each)
+        : flow.unsplittableOnceCut();
   }
 
   private Flow readForeseen(Sent sent, Foreseen foreseen) {

@@ -1,6 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Fetcher;
 import java.io.Serializable;
@@ -17,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  * is timed by one model, in which requests, each task's link and its core all count.
  */
 final class Levels {
+  /**
+   * The most tasks for one reading of an exchange. A round can plan two such, with hot ones cut.
+   */
+  static final int MOST_TASKS = 12_288;
+
+  /** So that a merger's note and blocks are like those of a first level. */
+  static final int BUCKETS_PER_RANGE = 256;
+
   /** A level must promise to save this part of the time, since the model is rough. */
   private static final double WORTH_A_LEVEL = 0.15;
 
@@ -53,8 +60,22 @@ final class Levels {
   /** A read of this size costs less than the workers' time to merge its bytes first. */
   private static final double LARGE_READ_BYTES = 256 << 10;
 
-  /** So that a merger's note and blocks are like those of a first level. */
-  private static final int BUCKETS_PER_RANGE = 256;
+  /** Once each slot has read this much, a stage makes its further requests while it works. */
+  private static final double BURST_BYTES = 256 << 20;
+
+  /** S3 charges for a read what a worker of 2 GB costs in this time. */
+  private static final double PRICE_OF_A_READ = 0.012;
+
+  private static final double PRICE_OF_A_WRITE = 0.15;
+
+  /** A segment above the usual size goes in such parts, and two requests begin and end it. */
+  private static final double PART_BYTES = 80 << 20;
+
+  /** About what one write of spilled rows holds. */
+  private static final double SPILLED_BYTES = 16 << 20;
+
+  /** Only from this much for each slot is it worth the time to look two levels ahead. */
+  private static final double DEEP_BYTES = 16 << 20;
 
   /** A merger has no other operator, so its table can take this many operators' memory. */
   private static final int MERGER_PARTS = 6;
@@ -67,9 +88,16 @@ final class Levels {
    *
    * @param coverage the sum, over the segments, of the part of all buckets that each one spans
    * @param groups the rows that would be left if all were merged
+   * @param totals whether its rows are partial totals, whose table leaves less room for a segment
    */
   record Load(
-      double segments, double coverage, int buckets, double bytes, double rows, double groups) {
+      double segments,
+      double coverage,
+      int buckets,
+      double bytes,
+      double rows,
+      double groups,
+      boolean totals) {
     /** How many times the usual cost its rows take. */
     double dearness() {
       return 2 * groups < rows ? TOTALLING : 1;
@@ -86,11 +114,14 @@ final class Levels {
     }
 
     /** What is left if each of so many groups of its segments shrinks to at most so many rows. */
-    Load merged(int ranges, int groupsOfSegments, int newBuckets, double rowsOfEach) {
+    Load merged(
+        int ranges, int groupsOfSegments, int newBuckets, double rowsOfEach, long plainBytes) {
       double left = Math.min(rows, groupsOfSegments * rowsOfEach);
       double size = bytes * left / Math.max(1, rows);
-      double written = Math.max(ranges * groupsOfSegments, size / ExchangeWriter.SEGMENT_BYTES);
-      return new Load(written, written / ranges, newBuckets, size, left, groups);
+      int tasks = ranges * groupsOfSegments;
+      double full = size / (double) (totals ? ExchangeWriter.SEGMENT_BYTES : plainBytes);
+      double written = tasks * Math.max(1, Math.ceil(full / tasks));
+      return new Load(written, written / ranges, newBuckets, size, left, groups, totals);
     }
   }
 
@@ -128,6 +159,9 @@ final class Levels {
   private final long memory;
   private final double storeRate;
 
+  /** Of the plain rows that a merger writes. */
+  private final long segmentBytes;
+
   /**
    * Plans for this many workers, whose operators each get this much memory.
    *
@@ -138,18 +172,35 @@ final class Levels {
     this.costs = costs;
     this.slots = slots;
     this.memory = memory;
+    // With no other operator, its sink has the memory of three.
+    long room = Math.max(ExchangeWriter.SEGMENT_BYTES, ExchangeWriter.roomIn(3 * memory));
+    this.segmentBytes =
+        Math.clamp(
+            costs.segmentBytes(slots, BUCKETS_PER_RANGE), ExchangeWriter.SEGMENT_BYTES, room);
   }
 
   /** The quickest next stage. Mergers may refine the buckets up to {@code mostBuckets}. */
   Step next(Load load, Readers readers, int mostBuckets) {
+    return next(load, readers, mostBuckets, !load.totals() && load.bytes() > DEEP_BYTES * slots);
+  }
+
+  /** If it {@code looksDeep}, a level may be followed by one more. */
+  private Step next(Load load, Readers readers, int mostBuckets, boolean looksDeep) {
     Step direct = direct(load, readers);
     Step best = direct;
     double saved = readers.table() == null ? WORTH_A_LEVEL : WORTH_MOVING_TWICE;
     for (int ranges : counts(Math.min(load.buckets(), slots))) {
-      int most = Math.min((int) load.segments(), Math.min(slots, Buckets.MOST) / ranges);
+      int most = Math.min((int) load.segments(), Math.min(slots, MOST_TASKS) / ranges);
       for (int groups : counts(most)) {
         int buckets = Math.clamp((long) BUCKETS_PER_RANGE * ranges, load.buckets(), mostBuckets);
-        Step merge = merge(load, readers, ranges, groups, buckets);
+        Load merged = load.merged(ranges, groups, buckets, load.groups(), segmentBytes);
+        Step then =
+            looksDeep && groups == most
+                ? next(merged, readers, mostBuckets, false)
+                : direct(merged, readers);
+        Step merge =
+            new Step(
+                ranges, groups, buckets, merging(load, merged, ranges, groups) + then.seconds());
         if (merge.seconds() < Math.min(best.seconds(), (1 - saved) * direct.seconds())) {
           best = merge;
         }
@@ -161,7 +212,8 @@ final class Levels {
   /** The quickest way for the readers to take the exchange as it is. */
   Step direct(Load load, Readers readers) {
     Step best = null;
-    for (int tasks : readers.tasks() > 0 ? List.of(readers.tasks()) : counts(load.buckets())) {
+    int most = Math.min(load.buckets(), MOST_TASKS);
+    for (int tasks : readers.tasks() > 0 ? List.of(readers.tasks()) : counts(most)) {
       double share = readers.broadcast() ? 1 : load.share(tasks);
       double reads = readers.broadcast() ? load.segments() * tasks : load.reads(tasks);
       int handlings = share * readers.heldBytes() > (double) memory ? SPILLING : 1;
@@ -172,9 +224,10 @@ final class Levels {
           intake(load)
               + (handlings - 1) * spilling
               + load.groups() * costs.perResult() * load.dearness();
+      double writes = handlings > 1 ? load.bytes() / SPILLED_BYTES : 0;
       Step step =
           readers.table() == null || handlings > 1
-              ? new Step(tasks, 1, 0, stage(tasks, share * work, reads, load.bytes()))
+              ? new Step(tasks, 1, 0, stage(load, tasks, share * work, reads, writes, load.bytes()))
               : probing(load, readers.table(), tasks, readers.tasks() > 0 ? 1 : slots / tasks);
       if (best == null || step.seconds() < best.seconds()) {
         best = step;
@@ -190,20 +243,26 @@ final class Levels {
         load.share(level.ranges()) * readers.heldBytes() <= MERGER_PARTS * (double) memory;
     Load merged =
         load.merged(
-            level.ranges(), level.groups(), level.buckets(), fits ? load.groups() : load.rows());
+            level.ranges(),
+            level.groups(),
+            level.buckets(),
+            fits ? load.groups() : load.rows(),
+            segmentBytes);
     Step next = next(merged, readers, mostBuckets);
     return next.buckets() > 0
         ? Sequel.UNKNOWN
         : new Sequel(next.ranges(), (long) merged.bytes(), (long) merged.rows());
   }
 
-  private Step merge(Load load, Readers readers, int ranges, int groups, int buckets) {
-    Load merged = load.merged(ranges, groups, buckets, load.groups());
-    double bytes = merged.bytes();
+  private double merging(Load load, Load merged, int ranges, int groups) {
     double each = load.share(ranges) / groups * (intake(load) + intake(merged));
-    double seconds =
-        stage(ranges * groups, each, load.reads(ranges), load.bytes() + bytes) + costs.perStage();
-    return new Step(ranges, groups, buckets, seconds + direct(merged, readers).seconds());
+    double size = merged.bytes() / merged.segments();
+    double writes =
+        size > ExchangeWriter.SEGMENT_BYTES
+            ? merged.segments() * (Math.ceil(size / PART_BYTES) + 2)
+            : 0;
+    double bytes = load.bytes() + merged.bytes();
+    return stage(load, ranges * groups, each, load.reads(ranges), writes, bytes) + costs.perStage();
   }
 
   /** What it takes one worker to read all of it, or to write it. */
@@ -226,21 +285,37 @@ final class Levels {
     for (int groups : counts(Math.max(1, Math.min(mostGroups, (int) affordable)))) {
       double each = load.share(ranges) / groups * work;
       double seconds =
-          building + Math.max(each, large * costs.perRequest()) + NOT_OVERLAPPED * each;
+          building
+              + Math.max(each, large * costs.perReadOf(load.segments()))
+              + NOT_OVERLAPPED * each;
       double bytes = load.bytes() + groups * table.bytes();
-      double time = stage(ranges * groups, seconds, reads - large, bytes);
+      double time = stage(load, ranges * groups, seconds, reads - large, 0, bytes);
       steps.add(new Step(ranges, groups, 0, ifPlannable(reads, time)));
     }
     return Collections.min(steps, Comparator.comparingDouble(Step::seconds));
   }
 
-  private double stage(int tasks, double secondsEach, double reads, double bytes) {
+  /**
+   * A stage's time. The price of requests that take none is counted as the slots' time that it
+   * would buy.
+   *
+   * @param writes beyond the few that any task makes
+   */
+  private double stage(
+      Load load, int tasks, double secondsEach, double reads, double writes, double bytes) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
-    double excess = Math.max(0, reads - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
+    double busy = Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate);
+    double steady = busy * Math.max(0, 1 - BURST_BYTES * slots / load.bytes());
+    double perRead = costs.perReadOf(load.segments());
+    double hidden = steady > 0 ? Math.min(reads, steady / perRead) : 0;
+    double excess =
+        Math.max(0, reads - hidden - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
     return ifPlannable(
         reads,
-        Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate)
-            + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest());
+        busy
+            + (reads - hidden + 2 * excess + REQUESTS_PER_TASK * tasks) * perRead
+            + Math.max(0, writes * costs.perWrite() / costs.buckets() - steady)
+            + (hidden * PRICE_OF_A_READ + writes * PRICE_OF_A_WRITE) / slots);
   }
 
   private static double ifPlannable(double reads, double seconds) {

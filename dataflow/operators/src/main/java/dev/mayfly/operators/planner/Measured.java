@@ -85,7 +85,8 @@ final class Measured {
   /** Its size. If {@code aggregated}, merging leaves one row for each group. */
   Levels.Load load(int buckets, boolean aggregated) {
     double left = aggregated ? Math.clamp(groups.estimate(), 1, (double) rows + 1) : (double) rows;
-    return new Levels.Load(segments.size(), coverage, buckets, (double) bytes, (double) rows, left);
+    return new Levels.Load(
+        segments.size(), coverage, buckets, (double) bytes, (double) rows, left, aggregated);
   }
 
   /** For a stage's name. */
@@ -148,11 +149,13 @@ final class Measured {
   /** Tasks that each read one range from one of up to {@code groupCount} groups of segments. */
   List<TaskGraph.Task> tasks(List<Buckets> ranges, int groupCount, Costs costs) {
     List<TaskGraph.Task> tasks = new ArrayList<>();
-    for (Buckets range : ranges) {
+    List<List<Contents>> ofRanges = segmentsOf(ranges);
+    for (int number = 0; number < ranges.size(); number++) {
+      Buckets range = ranges.get(number);
       List<Read> reads = new ArrayList<>();
       LongStream.Builder sums = LongStream.builder().add(0);
       long sum = 0;
-      for (Contents segment : segments) {
+      for (Contents segment : ofRanges.get(number)) {
         long rowsLeft = segment.rowsOf(range, only);
         for (Read read : Read.of(List.of(segment), range, only)) {
           sum += costs.weight(read.length(), rowsLeft) + costs.bytesPerRead();
@@ -172,6 +175,22 @@ final class Measured {
       }
     }
     return tasks;
+  }
+
+  /** For each of some ascending ranges, the segments that reach into it. A merger's reach few. */
+  private List<List<Contents>> segmentsOf(List<Buckets> ranges) {
+    List<List<Contents>> ofRanges = new ArrayList<>();
+    ranges.forEach(_ -> ofRanges.add(new ArrayList<>()));
+    int[] ends = ranges.stream().mapToInt(Buckets::to).toArray();
+    for (Contents segment : ranges.isEmpty() ? List.<Contents>of() : segments) {
+      Buckets span = segment.span().covering(ranges.getFirst().count());
+      // The first that ends after the span begins.
+      int range = Math.abs(Arrays.binarySearch(ends, span.from()) + 1);
+      for (; range < ends.length && ranges.get(range).from() < span.to(); range++) {
+        ofRanges.get(range).add(segment);
+      }
+    }
+    return ofRanges;
   }
 
   /**

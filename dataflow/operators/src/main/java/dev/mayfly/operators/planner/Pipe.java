@@ -5,7 +5,6 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Comparing;
@@ -205,7 +204,7 @@ final class Pipe {
   }
 
   void spreadOver(int slots, long leastWeight) {
-    spreadTasks = Math.min(slots, Buckets.MOST);
+    spreadTasks = Math.min(slots, Levels.MOST_TASKS);
     leastSpreadWeight = leastWeight;
   }
 

@@ -41,6 +41,9 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
   /** The rows may well be this many times as few as their estimate. */
   private static final int DOUBT = 8;
 
+  /** A task's range is made of whole routes, so each needs several. */
+  private static final int ROUTES_PER_SLOT = 8;
+
   private static final int KEY_BUCKETS = 256;
 
   private static final long SAMPLED_BYTES = 8 << 20;
@@ -168,7 +171,13 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
       boolean readsTwice) {
     List<Type> types = rows.types();
     Inlet bounds = Exchanges.inletAsItIs(sample, rows, true);
-    rows.then(new Ranges(types, keys, partsTies, bounds), routed(types)).named("deal into ranges");
+    int routes =
+        Math.clamp(
+            (long) ROUTES_PER_SLOT * Integer.highestOneBit(sizes.slots()),
+            Buckets.MOST_IN_A_SEGMENT,
+            Buckets.MOST);
+    rows.then(new Ranges(types, keys, partsTies, routes, bounds), routed(types))
+        .named("deal into ranges");
     Shuffle byRange = new Shuffle(List.of(types.size()), bytes, null);
     Flow ranges =
         readsTwice
@@ -204,6 +213,6 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
   }
 
   private int sampledRows() {
-    return Math.max(SAMPLED_ROWS, ROWS_PER_RANGE * Math.min(sizes.slots(), Buckets.MOST));
+    return Math.max(SAMPLED_ROWS, ROWS_PER_RANGE * Math.min(sizes.slots(), Levels.MOST_TASKS));
   }
 }

@@ -26,7 +26,11 @@ record Readings(Stages stages, Sizes sizes, Costs costs, Levels levels) {
   /** The next level, or a step with no buckets if the readers should come next. */
   Levels.Step nextStep(Sent sent, Function<Measured, Levels.Readers> readersOf) {
     Levels.Readers readers = readersOf.apply(stages.measure(sent));
-    return levels.next(load(sent), readers, mostBuckets(sent, readers));
+    Levels.Step step = levels.next(load(sent), readers, mostBuckets(sent, readers));
+    return step.buckets() > Buckets.MOST_IN_A_SEGMENT
+        ? new Levels.Step(
+            step.ranges(), step.groups(), bucketsOf(step, of(sent, step)), step.seconds())
+        : step;
   }
 
   /**
@@ -58,6 +62,15 @@ record Readings(Stages stages, Sizes sizes, Costs costs, Levels levels) {
             : size.ranges(sent.buckets(), step.ranges(), costs);
     int readsEach = (int) Math.max(1, load(sent).reads(ranges.size()) / ranges.size());
     return new Reading(ranges, step.groups(), readsEach, size.describe());
+  }
+
+  /** The level's buckets, or fewer if a merger's range would span more than a note can list. */
+  private static int bucketsOf(Levels.Step level, Reading reading) {
+    int old = reading.ranges().getFirst().count();
+    int widest =
+        reading.ranges().stream().mapToInt(each -> each.to() - each.from()).max().orElse(1);
+    int most = (int) Math.min(level.buckets(), (long) Buckets.MOST_IN_A_SEGMENT * old / widest);
+    return most == level.buckets() || most < old ? most : most - most % old;
   }
 
   static List<Buckets> even(int buckets, int count) {

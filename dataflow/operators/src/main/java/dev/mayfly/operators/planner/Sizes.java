@@ -141,13 +141,14 @@ final class Sizes {
     long forSpeed =
         Math.min(Math.min(slots(), PARTITIONS_FOR_SPEED), scans.tasksWorthHaving(bytes));
     long guess = Math.max(forSpeed, bytes / MOST_PARTITION_BYTES);
-    return Math.clamp(arePartitionsTuned() ? tuning.partitions() : guess, 1, Buckets.MOST);
+    return Math.clamp(
+        arePartitionsTuned() ? tuning.partitions() : guess, 1, Buckets.MOST_IN_A_SEGMENT);
   }
 
   /** How many tasks should share out rows that need no keys. Each segment is still read once. */
   int sharers(long bytes) {
     long guess = Math.min(slots(), bytes / LEAST_PARTITION_BYTES);
-    return Math.clamp(arePartitionsTuned() ? tuning.partitions() : guess, 1, Buckets.MOST);
+    return Math.clamp(arePartitionsTuned() ? tuning.partitions() : guess, 1, Levels.MOST_TASKS);
   }
 
   /** Whether one task may do it all, rather than feed an exchange. */

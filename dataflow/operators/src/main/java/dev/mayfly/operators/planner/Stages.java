@@ -183,6 +183,10 @@ final class Stages {
   /** After a pause, adds the stage that will plan the next round from all that is still unread. */
   void handOver(Function<List<Integer>, PlanningTask> nextRound) {
     List<Integer> inputs = List.copyOf(unread);
+    if (planned.isEmpty() && measured.keySet().containsAll(inputs)) {
+      throw new IllegalStateException(
+          "A round of planning added no stage, and the next would know no more. This is a bug.");
+    }
     history.jobStages++;
     add(
         new TaskGraph.Stage(

@@ -3,7 +3,6 @@ package dev.mayfly.operators.sort;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.SortKey;
-import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.exchange.Routing;
 import dev.mayfly.operators.pipeline.Operator;
@@ -18,13 +17,15 @@ import java.util.SplittableRandom;
  * bucket. That holds for any sample, since all tasks read the same committed one.
  *
  * @param partsTies whether rows that are equal in the keys may go to different buckets
+ * @param routes the most buckets among which it divides them
  * @param sample whole rows, which one task wrote in order
  */
-public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, Inlet sample)
+public record Ranges(
+    List<Type> types, List<SortKey> keys, boolean partsTies, int routes, Inlet sample)
     implements Operator.Spec {
   /** The same, in a stage where the sample comes this much later among the inputs. */
   public Ranges movedBy(int places) {
-    return new Ranges(types, keys, partsTies, sample.movedBy(places));
+    return new Ranges(types, keys, partsTies, routes, sample.movedBy(places));
   }
 
   @Override
@@ -36,12 +37,9 @@ public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, In
     SplittableRandom random = new SplittableRandom(setup.context().origin());
     return new Routing(
         input,
-        Buckets.MOST,
+        routes,
         (batch, row) ->
-            (int)
-                (rank(order, bounds, scores, batch, row, random)
-                    * Buckets.MOST
-                    / (bounds.size() + 1)));
+            (int) (rank(order, bounds, scores, batch, row, random) * routes / (bounds.size() + 1)));
   }
 
   private long score(Batch batch, int row) {

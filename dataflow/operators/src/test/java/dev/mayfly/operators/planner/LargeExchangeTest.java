@@ -30,7 +30,7 @@ final class LargeExchangeTest {
       throws IOException {
     double bytes = terabytes * 1e12;
     double segments = bytes / ExchangeWriter.SEGMENT_BYTES;
-    var load = new Levels.Load(segments, segments, BUCKETS, bytes, bytes / 50, bytes / 50);
+    var load = new Levels.Load(segments, segments, BUCKETS, bytes, bytes / 50, bytes / 50, false);
     var readers =
         new Levels.Readers(tasks, false, 1.6e9, joins ? new Levels.Table(260e6, 50e6) : null);
 

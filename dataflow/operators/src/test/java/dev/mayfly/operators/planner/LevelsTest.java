@@ -24,7 +24,7 @@ final class LevelsTest {
   void rowsAreMergedOnlyWhereRequestsWouldTakeFarLonger(
       int slots, double gigabytes, int segments, double storeRate, boolean merges) {
     double rows = gigabytes * 1e9 / BYTES_PER_ROW;
-    Levels.Load load = new Levels.Load(segments, segments, 256, gigabytes * 1e9, rows, rows);
+    Levels.Load load = new Levels.Load(segments, segments, 256, gigabytes * 1e9, rows, rows, false);
 
     Levels.Step step =
         new Levels(Costs.CLOUD, slots, 100 << 20, storeRate * 1e9).next(load, JOIN, Buckets.MOST);

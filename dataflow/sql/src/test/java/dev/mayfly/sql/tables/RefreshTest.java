@@ -55,28 +55,24 @@ class RefreshTest {
   @Test
   void storedPartsPassThroughALevelWhoseReadersWerePlannedWithIt() throws IOException {
     views.tester = views.tester.withSlots(32);
-    views.costs = Costs.AS_IF_LARGE;
+    // By its estimate it gets no early merges, and its many writers still have it measured.
+    views.costs = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 1L << 30);
     views.tuning = new Tuning(Tuning.TASK_PER_FILE, 0);
     views.put("rates/a.csv", "id,rate\n" + linesOfIds(3));
     ViewLake.View view = views.view(TOTALS);
 
-    // The faults also draw early merges, which can leave too few segments for a level.
-    int levels = 0;
-    for (int day = 3; levels < 2 && day < 12; day++) {
+    for (int day = 3; day <= 4; day++) {
       views.tester = views.tester.withFaults(day - 2);
-      for (int file = 0; file < 200; file++) {
+      for (int file = 0; file < 1100; file++) {
         views.put("t/day=" + day + "/" + file + ".csv", "id,n\n" + linesOfIds(file));
       }
       view.refresh();
-      if (view.stages.stream().anyMatch(stage -> stage.contains("what was merged, store parts"))) {
-        levels++;
-      }
+      assertThat(view.stages).anyMatch(stage -> stage.contains("what was merged, store parts"));
     }
-    assertThat(levels).isEqualTo(2);
   }
 
   private static String linesOfIds(int value) {
-    return IntStream.range(0, 600)
+    return IntStream.range(0, 120)
         .mapToObj(id -> id + "," + value + "\n")
         .collect(Collectors.joining());
   }

@@ -147,6 +147,11 @@ public sealed interface Effect {
   /** Lists the paths at which the bucket has a manifest. A store may leave some out. */
   record ListOutputs() implements StorageWork {}
 
+  /**
+   * Lists a page, deletes or aborts uploads in a scratch bucket. One that is gone holds nothing.
+   */
+  record InScratch(int bucket, StorageWork work) implements StorageWork {}
+
   /** Deletes objects. */
   record Delete(List<String> keys) implements StorageWork {}
 

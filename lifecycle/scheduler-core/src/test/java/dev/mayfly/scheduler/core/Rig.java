@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -496,6 +497,8 @@ final class Rig {
     return workers.stream().filter(worker -> worker.connection == connection);
   }
 
+  BiFunction<Integer, Effect.StorageWork, Event.ChoreResult> inScratch = (_, _) -> failure;
+
   private Event.ChoreResult work(Effect.StorageWork work) {
     if (storageFails.test(work)) {
       return failure;
@@ -575,6 +578,9 @@ final class Rig {
       case Effect.Put put -> {
         holderOf(put.key()).add(put.key());
         written.put(put.key(), put.bytes());
+      }
+      case Effect.InScratch(int bucket, Effect.StorageWork inside) -> {
+        return inScratch.apply(bucket, inside);
       }
       case Effect.WriteManifest manifest -> manifests.add(manifest);
       case Effect.Delete(List<String> keys) -> keys.forEach(key -> holderOf(key).remove(key));

@@ -39,6 +39,7 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.minio.NodeWatch;
+import dev.mayfly.storage.s3.ScratchBuckets;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -121,6 +122,9 @@ final class Scheduler implements AutoCloseable {
     // `up` has checked the store of a cluster on one machine.
     if (store instanceof RemoteStore remote && !ClearText.isLoopback(options.bind)) {
       remote.settings().endpoints().forEach(url -> ClearText.refuseTo(url, environment));
+    }
+    if (store instanceof RemoteStore remote) {
+      ScratchBuckets.check(remote.settings(), options.settings.scratchBuckets);
     }
     Scheduler scheduler = new Scheduler(options, environment, majorityTime);
     try {

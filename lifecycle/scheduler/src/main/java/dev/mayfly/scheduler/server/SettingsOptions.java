@@ -82,6 +82,14 @@ final class SettingsOptions {
   @Option(names = "--store-latency", description = "How long a read takes to its first byte.")
   Duration storeLatency = Duration.ofMillis(DEFAULTS.speeds().latencyMs());
 
+  // With none, one bucket's request rates bound a large exchange, to about 600 workers on S3. They
+  // must be created first. See journal/a-large-exchange.md.
+  @Option(
+      names = "--scratch-buckets",
+      description =
+          "How many buckets, named BUCKET-scratch-1 and so on, hold exchanges and spills.")
+  int scratchBuckets = DEFAULTS.speeds().scratchBuckets();
+
   Settings toSettings() {
     return new Settings(
         slots,
@@ -106,6 +114,7 @@ final class SettingsOptions {
             Objects.requireNonNullElse(storeReads, DEFAULTS.speeds().readsPerSecond()),
             storeWrites,
             Math.toIntExact(storeLatency.toMillis()),
-            storeReads == null));
+            storeReads == null,
+            scratchBuckets));
   }
 }

@@ -134,7 +134,7 @@ record AttemptContext(
 
   @Override
   public ObjectWriter createState() throws IOException {
-    return granted().createState();
+    return granted().createSpill();
   }
 
   private Writes granted() {
@@ -164,7 +164,8 @@ record AttemptContext(
             told.getReadsPerSecond(),
             told.getWritesPerSecond(),
             Duration.ofMillis(told.getLatencyMs()),
-            told.getShare())
+            told.getShare(),
+            told.getScratchBuckets())
         : Speeds.CLOUD;
   }
 

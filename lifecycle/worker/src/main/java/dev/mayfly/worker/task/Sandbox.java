@@ -4,6 +4,7 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.proto.CommitAhead;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.s3.ScratchBuckets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -39,7 +40,7 @@ public final class Sandbox implements AutoCloseable {
    * @param heap the bytes to divide between the task, the caches and uploads
    */
   public Sandbox(ObjectStore store, ClassLoader engine, Path scratch, long heap) {
-    this.store = store;
+    this.store = new ScratchBuckets(store);
     this.heap = heap;
     blobs = new BlobCache(heap / 24);
     known = new KnownFiles(heap / 100);

@@ -77,7 +77,7 @@ public final class TaskAttempt implements AutoCloseable {
     // A logged segment would bring its note into the log, which has no more room for this job's.
     intake.log.allow(
         sandbox.bundlesSegmentsOf(grant.getLease().getJob()) ? 0 : grant.getLogBytes());
-    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns, intake.log);
+    writes = new Writes(sandbox, folder, grant, activity, turns, intake.log);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
     end = grant.getEnd();
   }

@@ -5,6 +5,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Bundles;
 import dev.mayfly.storage.AnyBucket;
@@ -12,6 +13,7 @@ import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.LastingPut;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.s3.ScratchBuckets;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -38,8 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class Writes {
   private static final int SMALL_WRITE_BYTES = 256 << 10;
 
-  /** An object up to this size is one request. A larger one streams in chunks of this size. */
+  /** An object of unknown size is one request up to this, and else streams in such chunks. */
   private static final int CHUNK = ObjectStore.Upload.PART_BYTES;
+
+  /** A larger request would cost too much to repeat. */
+  private static final int LARGEST_CHUNK = 128 << 20;
 
   /** An object up to this size needs no turn. Its time is mostly that of any request. */
   private static final int FREE_BYTES = 1 << 20;
@@ -71,6 +76,8 @@ final class Writes {
   private final Sandbox sandbox;
   private final String folder;
   private final boolean publishes;
+  private final int scratchBuckets;
+  private final long token;
   private final Activity activity;
   private final WriteTurns turns;
   private final Semaphore window;
@@ -94,13 +101,15 @@ final class Writes {
   Writes(
       Sandbox sandbox,
       String folder,
-      boolean publishes,
+      Grant grant,
       Activity activity,
       WriteTurns turns,
       LogSpace log) {
     this.log = log;
     this.turns = turns;
-    this.publishes = publishes;
+    this.publishes = !grant.getIntermediate();
+    this.scratchBuckets = grant.getScratchBuckets();
+    this.token = grant.getLease().getToken();
     this.sandbox = sandbox;
     this.folder = folder;
     this.activity = activity;
@@ -111,7 +120,7 @@ final class Writes {
   /** A stage whose segments are published has room in the log only if they are a query's answer. */
   ObjectWriter createSegment(String extension, boolean passing) throws IOException {
     requireExtension(extension);
-    Writer writer = create(extension, true);
+    Writer writer = create(extension, true, /* scratch= */ passing && !publishes);
     writer.mayBeLogged = passing || publishes;
     return writer;
   }
@@ -150,12 +159,23 @@ final class Writes {
 
   /** An object that is no segment, so a checkpoint must name it in some other way. */
   ObjectWriter createUnlisted(String extension) throws IOException {
-    return create(extension, false);
+    return create(extension, false, /* scratch= */ false);
   }
 
-  private synchronized Writer create(String extension, boolean segment) throws IOException {
+  /** State that the task's own code keeps. */
+  ObjectWriter createSpill() throws IOException {
+    return create("state", false, /* scratch= */ true);
+  }
+
+  /** Only what a roll-back makes again may go to a scratch bucket. */
+  private synchronized Writer create(String extension, boolean segment, boolean scratch)
+      throws IOException {
     activity.checkLive();
-    Writer writer = new Writer(folder + created++ + "." + extension, segment);
+    String mark =
+        scratch && scratchBuckets > 0
+            ? ScratchBuckets.markOf(1 + Math.floorMod(token + created, scratchBuckets))
+            : "";
+    Writer writer = new Writer(folder + created++ + mark + "." + extension, segment);
     open.add(writer);
     return writer;
   }
@@ -190,7 +210,7 @@ final class Writes {
     if (members.isEmpty()) {
       return;
     }
-    Writer list = create("bundle", true);
+    Writer list = create("bundle", true, /* scratch= */ false);
     list.write(Bundles.list(members));
     list.ref = Bundles.of(ObjectRefs.toRef(list.finish(0)), members);
   }
@@ -291,6 +311,7 @@ final class Writes {
     private final CRC32C crc = new CRC32C();
     private final List<Integer> blockCrcs = new ArrayList<>();
     private byte[] buffer = new byte[0];
+    private int chunkBytes = CHUNK;
     private int count;
     private long size;
     private boolean mayBeLogged;
@@ -312,6 +333,21 @@ final class Writes {
     @Override
     public String key() {
       return key;
+    }
+
+    /** Output keeps the usual chunks, which are whole numbers of its checked blocks. */
+    @Override
+    public void expect(long bytes) {
+      if (!publishes && buffer.length == 0 && bytes > 0) {
+        long room = sandbox.uploadWindow();
+        // Of several chunks, one is sent while the next waits.
+        long most =
+            Math.clamp(
+                bytes <= Math.min(room, LARGEST_CHUNK) ? room : room / 2, CHUNK, LARGEST_CHUNK);
+        long even = Math.ceilDiv(bytes, Math.ceilDiv(bytes, most));
+        chunkBytes = (int) Math.max(CHUNK, even);
+        resize((int) Math.min(bytes, chunkBytes));
+      }
     }
 
     @Override
@@ -338,13 +374,13 @@ final class Writes {
 
     private void makeRoom(int wanted) throws IOException {
       checkOpen();
-      if (buffer.length < CHUNK) {
+      if (buffer.length < chunkBytes) {
         long needed = Math.max(2L * count, (long) count + wanted);
-        resize(Math.clamp(needed, FIRST_BUFFER, CHUNK));
+        resize(Math.clamp(needed, FIRST_BUFFER, chunkBytes));
       } else {
         byte[] chunk = buffer;
         enqueue(() -> upload().writePart(chunk));
-        buffer = new byte[CHUNK];
+        buffer = new byte[chunkBytes];
       }
     }
 
@@ -497,7 +533,7 @@ final class Writes {
 
     private void commit(byte[] rest) throws IOException {
       try (ObjectStore.Upload whole = upload()) {
-        whole.write(rest);
+        whole.writePart(rest);
         etag = whole.commit();
       }
       upload = null;

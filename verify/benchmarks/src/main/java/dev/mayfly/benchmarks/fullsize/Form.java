@@ -24,7 +24,11 @@ enum Form {
   /** Writes all rows into a table of seven partitions. */
   BY_DAY(0.65e6, Set.of()),
   /** Writes all rows in the order of their ids. */
-  SORT(0.72e6, Set.of());
+  SORT(0.72e6, Set.of()),
+  /**
+   * Brings all rows together by their ids, to number the copies of each, and writes only totals.
+   */
+  EXCHANGE(1e6, Set.of());
 
   /** Stands in a statement for the name of the table that it makes. */
   static final String RESULT = "RESULT";
@@ -122,6 +126,14 @@ enum Form {
               + " WITH (partitioning = ARRAY['day']) AS SELECT *, ts / 3600000 % 7 AS day FROM"
               + " clicks";
       case SORT -> "SELECT * FROM clicks ORDER BY event_id";
+      case EXCHANGE ->
+          """
+          SELECT country, count(*) AS clicks, sum(copy * bytes) AS bytes,
+            sum(ts % 3600000 * length(url)) AS urls, sum(user_id % 256 * duration_ms) AS users,
+            sum(account_id * length(agent)) AS accounts
+          FROM (SELECT *, row_number() OVER (PARTITION BY event_id ORDER BY ts) AS copy FROM clicks) a
+          GROUP BY country
+          """;
     };
   }
 

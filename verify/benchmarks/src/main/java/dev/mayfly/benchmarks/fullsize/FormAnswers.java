@@ -40,6 +40,7 @@ final class FormAnswers {
               "clicks * least(s, 3); bytes; ended - began; user_id % 256 * (began % 3600000)";
           case DISTINCT_COUNTS -> "users; accounts; urls";
           case GROUPS -> "clicks * (user_id % 256); bytes; ended % 3600000";
+          case EXCHANGE -> "clicks; bytes; urls; users; accounts";
           case DUPLICATES, BY_DAY, SORT ->
               "(event_id % 256 + 256) % 256 * bytes; ts % 3600000 * length(url);"
                   + " user_id % 256 * duration_ms; account_id * length(agent)"
@@ -91,6 +92,7 @@ final class FormAnswers {
               row -> ofRow(row, row.bytes() % 7 * widthOfMore(row)));
       case BY_DAY -> total(events.stream(), row -> ofRow(row, 0));
       case SORT -> total(events.stream(), FormAnswers::ofRow);
+      case EXCHANGE -> ofExchange(events);
     };
   }
 
@@ -118,6 +120,17 @@ final class FormAnswers {
     long agent = rows.getFirst().agent().length();
     String url = rows.stream().map(Event::url).max(Comparator.naturalOrder()).orElseThrow();
     return new long[] {rows.size(), sum(rows, Event::bytes) * agent, url.length() * agent};
+  }
+
+  private static long[] ofExchange(Events events) {
+    long[] sums = total(events.stream(), FormAnswers::ofRow);
+    long[] numbered =
+        total(
+            grouped(events, Event::id).stream(),
+            // The copies of an event have the same bytes.
+            same -> new long[] {same.size() * (same.size() + 1L) / 2 * same.getFirst().bytes()});
+    long countries = events.stream().map(Event::country).distinct().count();
+    return new long[] {countries, sums[0], numbered[1], sums[2], sums[3], sums[4]};
   }
 
   private static long[] ofOuterJoin(Events events) {

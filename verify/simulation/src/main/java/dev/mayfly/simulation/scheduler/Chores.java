@@ -110,6 +110,7 @@ public final class Chores {
       case Effect.WriteManifest sealed -> publish(sealed);
       case Effect.Delete(List<String> keys) -> delete(keys);
       case Effect.AbortUploads _ -> new Event.Done();
+      case Effect.InScratch _ -> throw new IllegalStateException("there are no scratch buckets");
     };
   }
 

@@ -55,6 +55,7 @@ record Grants(
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setQuickestAnswerMs(context.quickestAnswerMs())
             .setSpeeds(speedsFor(task.job()))
+            .setScratchBuckets(ScratchUse.forAttempts(context, task.job()))
             .setMayKeepFolders(true)
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
@@ -92,6 +93,7 @@ record Grants(
         .setReadsPerSecond(speeds.readsPerSecond())
         .setWritesPerSecond(speeds.writesPerSecond())
         .setLatencyMs(speeds.latencyMs())
+        .setScratchBuckets(ScratchUse.all(context))
         .setShare(queue.shareOfCluster(job));
   }
 

@@ -306,19 +306,34 @@ final class Janitor {
       then.run();
       return;
     }
+    sweepFrom(job, beginTurn(job), 0, then);
+  }
+
+  /** Takes the buckets in turn. The cluster's own has the number zero. */
+  private void sweepFrom(Job job, BooleanSupplier turn, int bucket, Runnable then) {
+    if (bucket > ScratchUse.toSweep(context, job)) {
+      then.run();
+      return;
+    }
     String folder = Layout.jobFolder(job.id());
-    BooleanSupplier turn = beginTurn(job);
     deleteUnder(
         job,
         turn,
+        bucket,
         new Effect.ListPage(folder, ""),
         keys -> wasPruned(job) ? keys : job.deadAmong(keys, context.state.lastToken()),
         () ->
             chores.run(
                 job,
-                new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken())),
+                in(
+                    bucket,
+                    new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken()))),
                 turn,
-                _ -> then.run()));
+                _ -> sweepFrom(job, turn, bucket + 1, then)));
+  }
+
+  private static Effect.StorageWork in(int bucket, Effect.StorageWork work) {
+    return bucket == 0 ? work : new Effect.InScratch(bucket, work);
   }
 
   /**
@@ -356,6 +371,7 @@ final class Janitor {
     deleteUnder(
         job,
         turn,
+        0,
         new Effect.ListPage(
             job.stages().isEmpty()
                     && job.state() != JobState.SUCCEEDED
@@ -375,12 +391,13 @@ final class Janitor {
   private void deleteUnder(
       Job job,
       BooleanSupplier turn,
+      int bucket,
       Effect.ListPage page,
       Function<List<String>, List<String>> dead,
       Runnable then) {
     chores.run(
         job,
-        page,
+        in(bucket, page),
         turn,
         listed -> {
           List<String> found = ((Event.Listed) listed).keys();
@@ -395,12 +412,17 @@ final class Janitor {
                       deleteUnder(
                           job,
                           turn,
+                          bucket,
                           new Effect.ListPage(page.prefix(), found.getLast()),
                           dead,
                           then);
           List<String> keys = dead.apply(found);
           if (keys.isEmpty()) {
             next.run();
+          } else if (bucket > 0) {
+            // Nothing there is ever published.
+            vouching.mark(
+                () -> chores.run(job, in(bucket, new Effect.Delete(keys)), turn, _ -> next.run()));
           } else {
             vouching.mark(() -> deleteUnpublished(job, turn, keys, next));
           }

@@ -13,8 +13,10 @@ import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.s3.ScratchBuckets;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -47,7 +49,7 @@ public final class ChoreRunner implements AutoCloseable {
   public ChoreRunner(ObjectStore store, StoredOutputs outputs) {
     this.outputs = outputs;
     this.store = store;
-    outputCheck = new OutputCheck(store);
+    outputCheck = new OutputCheck(new ScratchBuckets(store));
   }
 
   private static ExecutorService pool(String name, int threads) {
@@ -80,7 +82,11 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.BesideWitness _,
               Effect.ListMarkers _ ->
               awaited;
-          case Effect.ListKeys _, Effect.ListPage _, Effect.Delete _, Effect.AbortUploads _ ->
+          case Effect.ListKeys _,
+              Effect.ListPage _,
+              Effect.Delete _,
+              Effect.AbortUploads _,
+              Effect.InScratch _ ->
               cleanUp;
         };
     Consumer<Event.ChoreResult> end =
@@ -102,52 +108,53 @@ public final class ChoreRunner implements AutoCloseable {
   }
 
   private Event.ChoreResult run(Effect.StorageWork work) throws IOException {
-    switch (work) {
-      case Effect.CheckOutput check -> {
-        return check(check);
-      }
-      case Effect.FindFiles(var files) -> {
-        return new Event.Checked(outputCheck.missing(files), PublishedVersion.getDefaultInstance());
-      }
-      case Effect.FindManifest(var path, var job) -> {
-        return outputs.publishedBy(job, path);
-      }
-      case Effect.ListOutputs _ -> {
-        return new Event.Listed(new OutputSurvey(store).paths());
-      }
+    return switch (work) {
+      case Effect.CheckOutput check -> check(check);
+      case Effect.FindFiles(var files) ->
+          new Event.Checked(outputCheck.missing(files), PublishedVersion.getDefaultInstance());
+      case Effect.FindManifest(var path, var job) -> outputs.publishedBy(job, path);
+      case Effect.ListOutputs _ -> new Event.Listed(new OutputSurvey(store).paths());
       case Effect.SurveyOutput(var path, var jobs, var known) -> {
         OutputSurvey survey = new OutputSurvey(store);
-        return known ? survey.survey(path, jobs) : survey.surveyIfAllowed(path);
+        yield known ? survey.survey(path, jobs) : survey.surveyIfAllowed(path);
       }
-      case Effect.BesideWitness(var witness, var witnessed) -> {
-        return new WitnessedWork(store, witness, this::run).run(witnessed);
-      }
+      case Effect.BesideWitness(var witness, var witnessed) ->
+          new WitnessedWork(store, witness, this::run).run(witnessed);
       case Effect.Reissue _ -> throw new IllegalArgumentException("a reissue needs a witness");
-      case Effect.FindKey(var key) -> {
-        return new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
+      case Effect.FindKey(var key) ->
+          new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
+      case Effect.Get(var key, var mostBytes) -> new Event.Got(small(store, key, mostBytes));
+      case Effect.ListMarkers(var expected) -> new Event.Dated(markers(store, expected));
+      case Effect.ListKeys(var prefix) ->
+          new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
+      case Effect.ListPage _, Effect.Delete _, Effect.AbortUploads _ -> sweep(store, work);
+      case Effect.InScratch(var number, var inside) -> sweepScratch(number, inside);
+      case Effect.Put(var key, var bytes) ->
+          store.putCleanly(key, bytes.toByteArray()) ? new Event.Done() : new Event.DoneOnRetry();
+      case Effect.WriteManifest sealed -> outputs.write(manifestOf(sealed));
+    };
+  }
+
+  private Event.ChoreResult sweepScratch(int number, Effect.StorageWork work) throws IOException {
+    try {
+      return sweep(store.scratch(number), work);
+    } catch (IOException e) {
+      if (!S3Store.lacksBucket(e)) {
+        throw e;
       }
-      case Effect.Get(var key, var mostBytes) -> {
-        return new Event.Got(small(store, key, mostBytes));
-      }
-      case Effect.ListMarkers(var expected) -> {
-        return new Event.Dated(markers(store, expected));
-      }
-      case Effect.ListKeys(var prefix) -> {
-        return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
-      }
+      return work instanceof Effect.ListPage ? new Event.Listed(List.of()) : new Event.Done();
+    }
+  }
+
+  private static Event.ChoreResult sweep(ObjectStore bucket, Effect.StorageWork work)
+      throws IOException {
+    switch (work) {
       case Effect.ListPage(var prefix, var after) -> {
-        return new Event.Listed(KeyPages.list(store, prefix, after, Effect.ListPage.KEYS));
+        return new Event.Listed(KeyPages.list(bucket, prefix, after, Effect.ListPage.KEYS));
       }
-      case Effect.Put(var key, var bytes) -> {
-        return store.putCleanly(key, bytes.toByteArray())
-            ? new Event.Done()
-            : new Event.DoneOnRetry();
-      }
-      case Effect.WriteManifest sealed -> {
-        return outputs.write(manifestOf(sealed));
-      }
-      case Effect.Delete(var keys) -> store.discard(keys);
-      case Effect.AbortUploads(var prefix, var dead) -> store.abortUploads(prefix, dead);
+      case Effect.Delete(var keys) -> bucket.discard(keys);
+      case Effect.AbortUploads(var prefix, var dead) -> bucket.abortUploads(prefix, dead);
+      default -> throw new IllegalArgumentException(work + " is no part of a sweep");
     }
     return new Event.Done();
   }

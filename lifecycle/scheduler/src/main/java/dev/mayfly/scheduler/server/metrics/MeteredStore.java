@@ -121,6 +121,11 @@ public final class MeteredStore implements ObjectStore {
     act("abort_uploads", () -> store.abortUploads(prefix, chosen));
   }
 
+  @Override
+  public ObjectStore scratch(int number) {
+    return new MeteredStore(store.scratch(number), metrics);
+  }
+
   private void act(String operation, Action action) throws IOException {
     call(
         operation,

@@ -15,7 +15,11 @@ public record StoreCost(double perWrite, double perRead, double perByte) {
 
   /** A store that has never been full. */
   static StoreCost of(ClusterSpeeds declared) {
-    return new StoreCost(1.0 / declared.writesPerSecond(), BURST / declared.readsPerSecond(), 0);
+    double buckets = declared.exchangeBuckets();
+    return new StoreCost(
+        1 / (buckets * declared.writesPerSecond()),
+        BURST / (buckets * declared.readsPerSecond()),
+        0);
   }
 
   /** The same store, which took at most so many writes and bytes in a second when it was full. */

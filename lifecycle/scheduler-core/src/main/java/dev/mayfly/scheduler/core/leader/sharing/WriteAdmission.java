@@ -35,7 +35,7 @@ public final class WriteAdmission {
   private static final double OVERLOADED_SECONDS = 0.8;
 
   private final LeaderContext context;
-  private final WriteLimit limit = new WriteLimit();
+  private final WriteLimit limit;
   private final Throughput throughput = new Throughput();
   private final Map<LiveAttempt, Turn> writers = new HashMap<>();
 
@@ -52,6 +52,7 @@ public final class WriteAdmission {
 
   public WriteAdmission(LeaderContext context) {
     this.context = context;
+    limit = new WriteLimit(1 + context.settings.speeds().scratchBuckets());
   }
 
   /** Takes a worker's word for where its attempt's turn stands. */

@@ -19,7 +19,7 @@ final class WriteLimit {
   /** The store is taken to be full once slow turns outnumber quick ones by this many. */
   private static final int SLOW_TURNS = 8;
 
-  private double writers = FIRST;
+  private double writers;
   private double fastest;
   private double shortest = Double.POSITIVE_INFINITY;
   private int slowTurns;
@@ -29,6 +29,10 @@ final class WriteLimit {
 
   /** The most writers among whom the store has been full. */
   private int fullCrowd;
+
+  WriteLimit(int buckets) {
+    writers = (double) FIRST * buckets;
+  }
 
   int writers() {
     return (int) writers;

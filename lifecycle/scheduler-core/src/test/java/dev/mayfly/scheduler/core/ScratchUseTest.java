@@ -1,0 +1,67 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class ScratchUseTest {
+  private final Rig rig = new Rig(1, ClusterSpeeds.DEFAULTS.withScratchBuckets(8));
+  private final Set<Integer> listed = new TreeSet<>();
+  private final List<String> held = new ArrayList<>();
+
+  ScratchUseTest() {
+    rig.inScratch =
+        (bucket, work) -> {
+          if (work instanceof Effect.ListPage) {
+            listed.add(bucket);
+            return new Event.Listed(bucket == 2 ? List.copyOf(held) : List.of());
+          } else if (work instanceof Effect.Delete(List<String> keys)) {
+            held.removeAll(keys);
+          }
+          return new Event.Done();
+        };
+  }
+
+  @Test
+  void aSmallJobCostsNoRequestsThere() {
+    rig.submit(ANA, stage(3));
+    ScriptedWorker worker = rig.dial();
+    for (int task = 0; task < 3; task++) {
+      assertThat(worker.grant.getScratchBuckets()).isZero();
+      worker.finish();
+    }
+    rig.passSeconds(1000);
+    assertThat(listed).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderSweepsEveryOneThatAnAttemptWasGivenAndSparesLiveAttempts() {
+    String job = rig.submit(ANA, stage(9));
+    ScriptedWorker worker = rig.dial();
+    for (int task = 0; task < 8; task++) {
+      held.clear();
+      held.add(Layout.jobFolder(job) + Layout.attemptFolder(worker.token(), worker.id) + "9-s2.x");
+      worker.finish();
+    }
+    assertThat(worker.grant.getScratchBuckets()).isEqualTo(2);
+    String live =
+        Layout.jobFolder(job) + Layout.attemptFolder(worker.token(), worker.id) + "9-s2.x";
+    held.add(live);
+    rig.passSeconds(130);
+    assertThat(held).containsExactly(live);
+
+    worker.finish();
+    rig.failOver();
+    rig.passSeconds(5);
+    assertThat(held).isEmpty();
+    assertThat(listed).containsExactly(1, 2);
+  }
+}
