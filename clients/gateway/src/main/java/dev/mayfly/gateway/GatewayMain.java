@@ -122,6 +122,7 @@ public final class GatewayMain {
                     flow,
                     new Handovers(planning),
                     iceberg,
+                    new Connections(environment),
                     schedulers.getFirst().resolve("/"),
                     tls != null)));
     planning.warmUp();

@@ -1,5 +1,7 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.catalogs.Connections;
+import dev.mayfly.catalogs.Remotes;
 import dev.mayfly.gateway.planning.Pipe;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlannerTask;
@@ -77,6 +79,7 @@ public final class PlannerMain {
     ExecutorService thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().stackSize(STACK_BYTES).factory());
     Statements.cacheMetadata(Runtime.getRuntime().maxMemory() / 16);
+    Remotes.planWith(new Connections(System.getenv()));
     Interpreter.warmUp();
     try {
       pipe.send(Json.MAPPER.writeValueAsBytes(true));

@@ -1,5 +1,7 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.catalogs.Connections;
+import dev.mayfly.catalogs.Remotes;
 import dev.mayfly.client.http.PlanningGateways;
 import dev.mayfly.gateway.flow.Cursor;
 import dev.mayfly.gateway.flow.Cursors;
@@ -27,6 +29,7 @@ record Routes(
     StatementFlow flow,
     Handovers handovers,
     IcebergCatalog iceberg,
+    Connections attached,
     URI page,
     boolean tls) {
   private static final String STATEMENT = "/v1/statement";
@@ -69,6 +72,11 @@ record Routes(
     }
     if (exchange.path().equals(PlanningGateways.ROUTE)) {
       return exchange.method().equals("POST") ? handovers.answer(user, body) : Response.empty(405);
+    }
+    if (exchange.path().equals(PlanningGateways.RELAY_ROUTE)) {
+      return user.signedIn().trusted() && body != null
+          ? Response.json(200, Remotes.relay(body, user.signedIn(), user.api(), attached))
+          : Response.text(403, "Only a trusted user's client may ask an attached catalog");
     }
     if (exchange.path().equals(STATEMENT)) {
       return switch (exchange.method()) {

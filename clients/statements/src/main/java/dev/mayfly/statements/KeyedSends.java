@@ -99,14 +99,20 @@ record KeyedSends(
   }
 
   private Map<String, String> found() throws IOException {
+    Map<String, String> notes =
+        targets.stream()
+            .collect(
+                Collectors.toMap(
+                    name -> SendNotes.FOUND + SendNotes.tagOf(name), _ -> SendNotes.asOf(0)));
+    // The log does not know what an attached catalog's names mean.
+    List<EntryName> own = targets.stream().filter(name -> name.catalog() == null).toList();
     try {
-      return RetryGuard.notesOn(
-          targets, client.api().catalog().read(CatalogRequest.named(targets)).entries());
+      notes.putAll(
+          RetryGuard.notesOn(
+              own, client.api().catalog().read(CatalogRequest.named(own)).entries()));
+      return notes;
     } catch (RefusedException hidden) {
-      return targets.stream()
-          .collect(
-              Collectors.toMap(
-                  name -> SendNotes.FOUND + SendNotes.tagOf(name), _ -> SendNotes.asOf(0)));
+      return notes;
     }
   }
 }

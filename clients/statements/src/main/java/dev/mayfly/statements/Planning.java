@@ -1,12 +1,13 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.catalogs.Remotes;
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.SystemTables;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.operators.scalar.SessionTime;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.SystemTables;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Instant;
@@ -38,6 +39,7 @@ record Planning(MayflyClient client, SystemTables system, InstantSource clock, Z
               storage,
               client.bucket(),
               new WholeObjects(client),
+              Remotes.of(client.api()),
               system,
               client.api()::me);
       AtomicReference<@Nullable Instant> now = new AtomicReference<>();

@@ -1,11 +1,11 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.catalogs.reading.SystemTables;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.plan.DataflowPlanner;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.mayfly.statements;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.catalogs.reading.SystemTables;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.ClassOrigin;
 import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.statements.catalog.SystemTables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -28,6 +28,7 @@ final class SessionOrigin {
     SqlSettings sql = session.sql();
     Map<String, String> origin = new HashMap<>();
     Optional.ofNullable(sql.schema()).ifPresent(schema -> origin.put("schema", schema));
+    Optional.ofNullable(sql.attachedCatalog()).ifPresent(name -> origin.put("catalog", name));
     Optional.ofNullable(session.key()).ifPresent(key -> origin.put("key", key));
     origin.put(Recipe.TRY, "1");
     origin.put("dialect", sql.dialect().name());
@@ -65,7 +66,10 @@ final class SessionOrigin {
             parameters);
     var session =
         new Session(
-            sql, origin.get("key"), JobLimits.DEFAULTS, Boolean.parseBoolean(origin.get(TRUSTED)));
+            sql.inCatalog(origin.get("catalog")),
+            origin.get("key"),
+            JobLimits.DEFAULTS,
+            Boolean.parseBoolean(origin.get(TRUSTED)));
     return Optional.of(
         session
             .replacingNewer(origin.containsKey(REPLACES_NEWER))

@@ -18,7 +18,8 @@ final class StatementHash {
   private StatementHash() {}
 
   /**
-   * Covers the dialect, time zone and schema, and the tokens with the parameters' values in them.
+   * Covers the dialect, time zone, catalog and schema, and the tokens with the parameters' values
+   * in them.
    */
   static String of(Script script) {
     return of(script.settings(), script.words());
@@ -31,7 +32,9 @@ final class StatementHash {
                 settings.dialect().name(),
                 settings.timeZone().getId(),
                 Objects.requireNonNullElse(settings.schema(), "")),
-            words.stream())
+            Stream.concat(
+                Stream.ofNullable(settings.attachedCatalog()).map(name -> "in " + name),
+                words.stream()))
         .forEach(
             word -> digest.update((word.length() + ":" + word).getBytes(StandardCharsets.UTF_8)));
     return HexFormat.of().formatHex(digest.digest());

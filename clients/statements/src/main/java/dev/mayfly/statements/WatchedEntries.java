@@ -1,9 +1,9 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.catalogs.Entries;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.Head;
-import dev.mayfly.statements.catalog.CatalogReader;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -15,11 +15,11 @@ import java.util.stream.Stream;
  * Remembers the heads that one planning was shown. Nothing pins them until its job starts, so their
  * files may be deleted under it. Thread-safe.
  */
-final class WatchedEntries implements CatalogReader.Entries {
-  private final CatalogReader.Entries scheduler;
+final class WatchedEntries implements Entries {
+  private final Entries scheduler;
   private final Map<CatalogRequest, Set<Head>> shown = new ConcurrentHashMap<>();
 
-  WatchedEntries(CatalogReader.Entries scheduler) {
+  WatchedEntries(Entries scheduler) {
     this.scheduler = scheduler;
   }
 

@@ -47,6 +47,7 @@ final class ChangedFiles implements Serializable {
   /**
    * A file that may hold a changed row.
    *
+   * @param file with the amendments that its tally does not stand for
    * @param partition as {@link Rewriting#partitionOf} gives it
    * @param rows all that it stores
    */
@@ -77,10 +78,7 @@ final class ChangedFiles implements Serializable {
     this.hasNewRows = hasNewRows;
     this.rewriting = rewriting;
     this.remedy = remedy;
-    files =
-        new FileList(
-                candidates.stream().map(each -> each.file().amendedBy(null)).toList(), Share.ALL, 1)
-            .encode();
+    files = new FileList(candidates.stream().map(Candidate::file).toList(), Share.ALL, 1).encode();
     Map<String, String> same = new HashMap<>();
     partitions =
         candidates.stream()
@@ -137,9 +135,7 @@ final class ChangedFiles implements Serializable {
         copied += rows[index] - tally.gone();
         chosen
             .computeIfAbsent(partitions[index], _ -> new ArrayList<>())
-            .add(
-                file.amendedBy(
-                    Amendments.deleting(file.key(), Objects.requireNonNull(tally.positions()))));
+            .add(without(Objects.requireNonNull(tally.positions()), file));
       }
     }
     if (!leaving.isEmpty()) {
@@ -155,6 +151,20 @@ final class ChangedFiles implements Serializable {
     }
     List<String> absorbed = absorb(context, segments, chosen);
     return Optional.of(new Rewrite(rewriting.stageOf(chosen), absorbed));
+  }
+
+  private static InputFile without(Amendments.Deletes rows, InputFile file) {
+    Amendments had = file.amendments();
+    return file.amendedBy(
+        had == null
+            ? Amendments.deleting(file.key(), rows)
+            : new Amendments(
+                had.location(),
+                had.origin(),
+                had.partition(),
+                had.names(),
+                had.defaults(),
+                Plans.concat(had.deletes(), List.of(rows))));
   }
 
   /**

@@ -23,6 +23,13 @@ record FoundFile(TableFile file, InputFile input, String partition) {
   /** Those of the current snapshot that may hold some rows. */
   static List<FoundFile> in(Table table, List<Wanted> rows) {
     PartitionSpec spec = table.metadata.spec();
+    if (table.shared != null) {
+      return table.shared.filesHolding(
+          rows,
+          (data, input) ->
+              new FoundFile(
+                  new TableFile(input.key(), data, null), input, partitionOf(data, spec)));
+    }
     return table
         .holding(rows)
         .in(

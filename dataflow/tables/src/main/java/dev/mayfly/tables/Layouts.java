@@ -161,8 +161,19 @@ final class Layouts {
     return transforms;
   }
 
+  /** Whether files that are sorted by {@link #order} have the table's order. */
+  static boolean followsWholeOrder(TableMetadata table) {
+    return table.sortOrder().fields().stream()
+        .allMatch(field -> field.transform().isIdentity() && place(table, field.sourceId()) >= 0);
+  }
+
+  /**
+   * Another engine's order may have transforms. This follows it as far as its columns' order does.
+   */
   static List<SortKey> order(TableMetadata table) {
     return table.sortOrder().fields().stream()
+        .takeWhile(
+            field -> field.transform().preservesOrder() && place(table, field.sourceId()) >= 0)
         .map(
             field ->
                 new SortKey(
@@ -173,7 +184,10 @@ final class Layouts {
   }
 
   private static int place(TableMetadata table, int fieldId) {
-    return table.schema().columns().indexOf(table.schema().findField(fieldId));
+    return table.schema().columns().stream()
+        .map(Types.NestedField::fieldId)
+        .toList()
+        .indexOf(fieldId);
   }
 
   static String spell(Transform transform, Schema columns) {

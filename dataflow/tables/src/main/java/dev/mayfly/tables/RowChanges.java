@@ -77,10 +77,12 @@ final class RowChanges {
 
   ChangedFiles filesOf(RowChange kind, int slots, Tuning tuning) {
     boolean hides =
-        RowChange.MERGE_ON_READ.equals(table.metadata.properties().get(kind.property()));
+        RowChange.MERGE_ON_READ.equalsIgnoreCase(table.metadata.properties().get(kind.property()));
     SortedMap<String, TallySink.Before> before = new TreeMap<>();
     for (FoundFile each : candidates) {
-      Amendments hidden = each.input().amendments();
+      // Other engines' delete files stay, and one of Mayfly's own tables is merged with the new
+      // rows.
+      Amendments hidden = table.shared == null ? each.input().amendments() : null;
       if (hides || hidden != null) {
         DataFile data = each.file().data();
         before.put(
@@ -100,7 +102,9 @@ final class RowChanges {
             .map(
                 each ->
                     new ChangedFiles.Candidate(
-                        each.input(), each.partition(), each.file().data().recordCount()))
+                        table.shared == null ? each.input().amendedBy(null) : each.input(),
+                        each.partition(),
+                        each.file().data().recordCount()))
             .toList());
   }
 }

@@ -1,7 +1,6 @@
 package dev.mayfly.tables;
 
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.StoredField;
@@ -23,6 +22,7 @@ import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.metadata.TableFile;
+import dev.mayfly.tables.outside.OutsideTable;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.SnapshotIndex;
@@ -52,9 +52,6 @@ import org.jspecify.annotations.Nullable;
  * {@link BadInputException}.
  */
 public final class Table implements Snapshots {
-  /** The columns that tell one row of a table from all others. */
-  public static final Schema ROW_ID =
-      Schema.of(new Schema.Column("$path", Type.VARCHAR), new Schema.Column("$pos", Type.BIGINT));
 
   /**
    * The level from which a table may have {@link TableDefinition#settings}, and its files tell
@@ -70,6 +67,9 @@ public final class Table implements Snapshots {
   /** The cluster's, or zero if that is not known. */
   final int level;
 
+  /** Set if it is another catalog's. That is scanned, and this only written. */
+  final @Nullable OutsideTable shared;
+
   /** Whether a plan may depend on all its files, without a scan that says so. */
   volatile boolean isDescribedInAPlan;
 
@@ -78,6 +78,17 @@ public final class Table implements Snapshots {
   }
 
   private Table(String name, String bucket, TableMetadata metadata, FileIO storage, int level) {
+    this(name, bucket, metadata, storage, level, null);
+  }
+
+  private Table(
+      String name,
+      String bucket,
+      TableMetadata metadata,
+      FileIO storage,
+      int level,
+      @Nullable OutsideTable shared) {
+    this.shared = shared;
     this.level = level;
     this.name = name;
     this.bucket = bucket;
@@ -100,6 +111,12 @@ public final class Table implements Snapshots {
             });
     return new Table(
         name, bucket, Definitions.create(name, definition, bucket, level), nothing, level);
+  }
+
+  /** A table of an attached catalog, to be written. The bucket is the cluster's. */
+  public static Table sharing(OutsideTable table, String bucket) {
+    SharedWrites.requireWritable(table.name(), table.metadata());
+    return new Table(table.name(), bucket, table.metadata(), table.files(), SETTINGS_LEVEL, table);
   }
 
   /** Reads a table's head. */
@@ -153,7 +170,10 @@ public final class Table implements Snapshots {
         History.whole(metadata, storage).snapshots().stream()
             .filter(snapshot -> snapshot.timestampMillis() <= time.toEpochMilli())
             .mapToLong(
-                snapshot -> Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
+                snapshot ->
+                    shared != null
+                        ? snapshot.sequenceNumber()
+                        : Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
             .max()
             .orElse(0));
   }
@@ -180,7 +200,7 @@ public final class Table implements Snapshots {
     List<Wanted> reads = new ArrayList<>();
     for (Plan.Scan scan : Planner.scansOf(plan)) {
       if (scan.index() instanceof SnapshotIndex index
-          && index.identity().table().equals(metadata.uuid())) {
+          && index.identity().table().contains(metadata.uuid())) {
         reads.add(new Wanted(index.fields(), Exprs.and(scan.conditions())));
       }
     }
@@ -202,6 +222,12 @@ public final class Table implements Snapshots {
     return Draft.json(metadata);
   }
 
+  /** What asks a REST catalog for a table of this definition, with more properties. */
+  public String requestToCreate(
+      String ownName, @Nullable String location, Map<String, String> more) {
+    return SharedWrites.requestToCreate(ownName, location, metadata, more);
+  }
+
   public Schema schema() {
     return IcebergTypes.schemaOf(metadata.schema().columns());
   }
@@ -209,15 +235,7 @@ public final class Table implements Snapshots {
   public TableDefinition definition() {
     FileLayout layout = layout();
     return new TableDefinition(
-        metadata.schema().columns().stream()
-            .map(
-                each ->
-                    new TableColumn(
-                        each.name(),
-                        IcebergTypes.toMayfly(each.type()),
-                        each.isRequired(),
-                        each.doc()))
-            .toList(),
+        TableColumn.allOf(metadata.schema().columns()),
         layout.partitioning().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         layout.order().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         metadata.properties().get(Definitions.COMMENT),
@@ -231,7 +249,7 @@ public final class Table implements Snapshots {
         IcebergTypes.fieldsOf(metadata.schema().columns()),
         Layouts.transforms(metadata),
         Layouts.order(metadata),
-        hasNewFormats() ? metadata.defaultSortOrderId() : 0,
+        hasNewFormats() && Layouts.followsWholeOrder(metadata) ? metadata.defaultSortOrderId() : 0,
         hasNewFormats()
             ? new ParquetWriter.Style(TableSettings.codecOf(metadata.properties()), true)
             : ParquetWriter.Style.PLAIN);
@@ -242,7 +260,7 @@ public final class Table implements Snapshots {
     return scan(metadata.currentSnapshot(), metadata.schema().columns(), false);
   }
 
-  /** Its rows, each followed by its {@link #ROW_ID}. */
+  @Override
   public Plan.Scan scanWithRowIds() {
     return scan(metadata.currentSnapshot(), metadata.schema().columns(), true);
   }
@@ -273,12 +291,8 @@ public final class Table implements Snapshots {
 
   private Plan.Scan scan(
       @Nullable Snapshot snapshot, List<NestedField> columns, boolean withRowIds) {
-    Schema schema = IcebergTypes.schemaOf(columns);
-    List<StoredField> fields = new ArrayList<>(IcebergTypes.fieldsOf(columns));
-    if (withRowIds) {
-      schema = schema.concat(ROW_ID);
-      fields.addAll(List.of(StoredField.PATH, StoredField.POSITION));
-    }
+    Schema schema = Snapshots.schemaOf(columns, withRowIds);
+    List<StoredField> fields = Snapshots.fieldsOf(columns, withRowIds);
     String rows =
         snapshot == null ? "0" : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
     SnapshotIndex index =
@@ -310,7 +324,7 @@ public final class Table implements Snapshots {
 
   /** The files that may hold some of these rows. */
   FileChoice holding(List<Wanted> rows) {
-    return new FileChoice(metadata, storage, Filters.anyOf(rows, metadata));
+    return new FileChoice(metadata, storage, Filters.anyOf(rows, metadata, storage));
   }
 
   /**

@@ -45,7 +45,11 @@ public final class TableSettings {
     return settings;
   }
 
+  /** Another engine may ask for one that Mayfly does not write. */
   static PageCodec codecOf(Map<String, String> properties) {
-    return PageCodec.valueOf(properties.getOrDefault(CODEC, "zstd").toUpperCase(Locale.ROOT));
+    return Stream.of(PageCodec.values())
+        .filter(codec -> codec.name().equalsIgnoreCase(properties.get(CODEC)))
+        .findFirst()
+        .orElse(PageCodec.ZSTD);
   }
 }

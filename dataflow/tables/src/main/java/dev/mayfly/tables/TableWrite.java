@@ -149,7 +149,11 @@ public final class TableWrite {
     Plan given = inStoredTypes(query);
     requireTypes(given);
     List<Wanted> reads = readsOf(given);
-    Commit.Removal removal = change == RowChange.DELETE ? RowChanges.wholeFilesOf(given) : replaced;
+    // Only a reading tells how many rows another engine's file still has.
+    Commit.Removal removal =
+        change != RowChange.DELETE
+            ? replaced
+            : table.shared == null ? RowChanges.wholeFilesOf(given) : new Commit.Found();
     List<TableFile> unread =
         new Removals(table.name, table.metadata, table.storage, removal).files(List.of());
     Plan rows = given;
@@ -199,12 +203,15 @@ public final class TableWrite {
     return new Commit(
         table.name,
         table.bucket,
+        table.shared == null ? List.of() : table.shared.prefixes(),
         new Commit.Planned(
             now.uuid(),
             now.currentSchemaId(),
             now.defaultSpecId(),
             snapshot == null ? null : snapshot.snapshotId()),
-        now.metadataFileLocation() == null ? TableMetadataParser.toJson(now) : null,
+        now.metadataFileLocation() == null && table.shared == null
+            ? TableMetadataParser.toJson(now)
+            : null,
         reads,
         removal,
         terms);

@@ -60,6 +60,7 @@ public final class TableWrites {
               new Commit(
                   own.table(),
                   own.bucket(),
+                  own.prefixes(),
                   own.planned(),
                   head,
                   own.reads(),

@@ -12,6 +12,7 @@ import dev.mayfly.tables.rest.Reply;
 import dev.mayfly.tables.rest.SnapshotRequest;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -44,7 +45,7 @@ record Looking(Errand errand, Errand.Look look, RemoteTable remote, ObjectStore 
     } catch (RemoteTable.Unreachable e) {
       return report(e.denied ? Finding.DENIED : Finding.GONE, String.valueOf(e.getMessage()));
     } catch (ExecutionException e) {
-      throw new IOException(e.getCause().getMessage(), e.getCause());
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e.getCause());
     }
   }
 

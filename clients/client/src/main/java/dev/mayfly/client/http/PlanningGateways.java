@@ -1,5 +1,7 @@
 package dev.mayfly.client.http;
 
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
 import java.io.IOException;
@@ -16,6 +18,10 @@ import javax.net.ssl.SSLHandshakeException;
 /** Has one of a profile's gateways plan a statement and submit it. It serves one statement. */
 public final class PlanningGateways {
   public static final String ROUTE = "/v1/plan";
+  public static final String RELAY_ROUTE = "/v1/attached";
+
+  /** A gateway may wait this long for an attached catalog. */
+  private static final Duration RELAYING = Duration.ofMinutes(2);
 
   /** A gateway answers within three seconds, if only to say that it is still at work. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
@@ -64,6 +70,29 @@ public final class PlanningGateways {
         return reply.status() == 200 ? Optional.of(reply.body()) : Optional.empty();
       }
     }
+  }
+
+  /** Has the first that answers put a question to an attached catalog. */
+  public byte[] relay(byte[] question) throws IOException {
+    if (gateways.isEmpty()) {
+      throw new BadInputException(
+          "Only a gateway reaches an attached catalog, and this profile lists none.");
+    }
+    String problem = "";
+    for (URI gateway : gateways) {
+      try {
+        Reply reply =
+            transport.send(
+                gateway, new Request("POST", RELAY_ROUTE, question, Duration.ZERO), RELAYING);
+        if (reply.succeeded()) {
+          return reply.body();
+        }
+        problem = gateway + " answered " + reply.status();
+      } catch (IOException e) {
+        problem = gateway + " failed: " + e;
+      }
+    }
+    throw new UnavailableException("only a gateway reaches an attached catalog, and " + problem);
   }
 
   /** Whether a gateway may have begun to plan. Any thread may call this. */

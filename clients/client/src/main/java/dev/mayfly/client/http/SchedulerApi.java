@@ -58,6 +58,7 @@ public final class SchedulerApi implements LeaderChecks {
 
   private final Transport transport;
   private final LeaderCalls leader;
+  private final List<URI> ownGateways;
   private final Consumer<String> notices;
   private volatile int lastLevel;
 
@@ -74,12 +75,14 @@ public final class SchedulerApi implements LeaderChecks {
             profile.token(),
             tls.truststore() == null ? null : tls.clientContext().getSocketFactory());
     this.notices = notices;
+    this.ownGateways = profile.gateways();
     this.leader = new LeaderCalls(profile.schedulers(), transport, limits, notices);
   }
 
   private SchedulerApi(SchedulerApi shared, Transport transport) {
     this.transport = transport;
     this.notices = shared.notices;
+    this.ownGateways = shared.ownGateways;
     this.leader = shared.leader.over(transport);
   }
 
@@ -270,6 +273,11 @@ public final class SchedulerApi implements LeaderChecks {
   /** This user's way to gateways that plan. */
   public PlanningGateways planningAt(List<URI> gateways) {
     return new PlanningGateways(transport, gateways);
+  }
+
+  /** Those that the profile lists. */
+  public PlanningGateways ownGateways() {
+    return planningAt(ownGateways);
   }
 
   /**

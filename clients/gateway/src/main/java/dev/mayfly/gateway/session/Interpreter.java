@@ -138,20 +138,23 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
             .withBadRecords(runner.badRecordsOf(done)));
   }
 
-  private Session session() {
+  private Session session() throws IOException {
     ClientStatement statement = request.statement();
     String catalog = Objects.requireNonNullElse(statement.catalog(), TableName.CATALOG);
     // SQLAlchemy names this one if its user names none.
     boolean isSystem = catalog.equalsIgnoreCase(JdbcTables.CATALOG);
     if (!isSystem) {
-      SessionStatements.requireCatalog(catalog);
+      SessionStatements.requireCatalog(catalog, client.api());
     }
     Map<String, String> properties = new TreeMap<>(statement.properties());
     if (statement.timeZone() != null) {
       properties.putIfAbsent(SessionProperties.TIME_ZONE, statement.timeZone());
     }
     SqlSettings settings =
-        SqlSettings.DEFAULT.inDialect(Dialect.TRINO).inSchema(isSystem ? null : statement.schema());
+        SqlSettings.DEFAULT
+            .inDialect(Dialect.TRINO)
+            .inCatalog(isSystem ? null : catalog)
+            .inSchema(isSystem ? null : statement.schema());
     return SessionProperties.apply(
         properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()));
   }

@@ -3,12 +3,13 @@ package dev.mayfly.gateway.session;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.catalogs.reading.CatalogContents;
+import dev.mayfly.catalogs.reading.CatalogSource;
+import dev.mayfly.catalogs.reading.Description;
+import dev.mayfly.catalogs.reading.SystemTable;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
-import dev.mayfly.statements.catalog.CatalogContents;
-import dev.mayfly.statements.catalog.Description;
-import dev.mayfly.statements.catalog.SystemTable;
 import java.io.IOException;
 import java.sql.DatabaseMetaData;
 import java.sql.Types;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,11 +38,12 @@ final class JdbcTables {
 
   static final List<SystemTable> ALL =
       List.of(
-          table("catalogs", "table_cat", _ -> Stream.of(Row.of(TableName.CATALOG))),
+          table("catalogs", "table_cat", catalog -> catalog.catalogs().map(Row::of)),
           table(
               "schemas",
               "table_schem table_catalog",
-              catalog -> catalog.schemas().map(schema -> Row.of(schema, TableName.CATALOG))),
+              catalog ->
+                  catalog.schemas().map(schema -> Row.of(schema.schema(), schema.catalog()))),
           table("table_types", "table_type", _ -> Stream.of(Row.of("TABLE"), Row.of("VIEW"))),
           table(
               "tables",
@@ -156,13 +159,16 @@ final class JdbcTables {
             .map(
                 table ->
                     Row.of(
-                        TableName.CATALOG, table.name().schema(), table.name().table(), "TABLE")),
+                        table.name().catalog(),
+                        table.name().schema(),
+                        table.name().table(),
+                        "TABLE")),
         catalog
             .relations()
             .map(
                 entry ->
                     Row.of(
-                        TableName.CATALOG,
+                        CatalogSource.nameOf(entry).catalog(),
                         entry.name().schema(),
                         entry.name().name(),
                         entry.kind() == EntryKind.VIEW ? "VIEW" : "TABLE")));
@@ -178,7 +184,7 @@ final class JdbcTables {
           default -> null;
         };
     return Row.of(
-        TableName.CATALOG,
+        table.name().catalog(),
         table.name().schema(),
         table.name().table(),
         column.name(),

@@ -147,25 +147,36 @@ record SessionStatements(
   }
 
   private Content use(List<String> name) throws IOException {
-    if (name.size() > 1) {
-      requireCatalog(String.join(".", name.subList(0, name.size() - 1)));
-    }
+    String catalog =
+        name.size() > 1
+            ? String.join(".", name.subList(0, name.size() - 1))
+            : Optional.ofNullable(statement.catalog())
+                .filter(own -> !own.equalsIgnoreCase(JdbcTables.CATALOG))
+                .orElse(TableName.CATALOG);
+    requireCatalog(catalog, api);
     String schema = name.getLast();
     EntryName entry = EntryName.ofSchema(schema);
     if (!schema.matches("[!-~]([ -~]*[!-~])?")) {
       throw ErrorName.NOT_SUPPORTED.because(
           "A session's schema travels in a header, so its name must be ASCII; name it in each"
               + " statement");
+    } else if (!catalog.equalsIgnoreCase(TableName.CATALOG)) {
+      var _ =
+          describer.columnsOf("SHOW TABLES FROM " + new TableName(catalog, schema, "").quoted());
     } else if (!schema.equals(TableName.INFORMATION_SCHEMA)
         && api.catalog().read(CatalogRequest.named(List.of(entry))).find(entry).isEmpty()) {
       throw ErrorName.SCHEMA_NOT_FOUND.because("Schema '" + schema + "' does not exist");
     }
     return Content.ofSession(
-        "USE", Map.of("X-Trino-Set-Catalog", TableName.CATALOG, "X-Trino-Set-Schema", schema));
+        "USE",
+        Map.of(
+            "X-Trino-Set-Catalog", catalog.toLowerCase(Locale.ROOT), "X-Trino-Set-Schema", schema));
   }
 
-  static void requireCatalog(String name) {
-    if (!name.equalsIgnoreCase(TableName.CATALOG)) {
+  static void requireCatalog(String name, SchedulerApi api) throws IOException {
+    EntryName attached = EntryName.ofCatalog(name.toLowerCase(Locale.ROOT));
+    if (!name.equalsIgnoreCase(TableName.CATALOG)
+        && api.catalog().read(CatalogRequest.CATALOGS).find(attached).isEmpty()) {
       throw ErrorName.CATALOG_NOT_FOUND.because(
           "Catalog '%s' does not exist; tables are in '%s'".formatted(name, TableName.CATALOG));
     }

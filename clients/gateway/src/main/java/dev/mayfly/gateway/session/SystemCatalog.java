@@ -2,9 +2,9 @@ package dev.mayfly.gateway.session;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.catalogs.reading.SystemTable;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
-import dev.mayfly.statements.catalog.SystemTable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,7 +24,7 @@ final class SystemCatalog {
                   .map(
                       each ->
                           Row.of(
-                              TableName.CATALOG,
+                              each.name().catalog(),
                               each.name().schema(),
                               each.name().table(),
                               each.comment())));

@@ -1,5 +1,7 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.StoredDefinition;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Head;
@@ -9,8 +11,6 @@ import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import java.io.IOException;

@@ -1,8 +1,12 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.catalogs.AttachedTable;
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.StoredDefinition;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.formats.FileColumns;
@@ -26,8 +30,6 @@ import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.sql.subquery.Relations;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.MetadataTable;
 import dev.mayfly.tables.scan.Snapshots;
 import java.io.IOException;
@@ -65,7 +67,12 @@ final class Binder {
   /** The locations of the external tables that the statement itself names. */
   private final Set<String> namedLocations = new HashSet<>();
 
+  /** For each attached table that it names itself, the entry that holds the rights. */
+  private final Map<EntryName, EntryName> governors = new HashMap<>();
+
+  private CatalogRequest request = CatalogRequest.named(List.of());
   private @Nullable ResolvedNames names;
+  private @Nullable CatalogEntry refreshed;
 
   Binder(Script script, CatalogReader catalog, StatedColumns stated) {
     this.script = script;
@@ -89,18 +96,24 @@ final class Binder {
                 entryNames(tables).stream())
             .distinct()
             .toList();
-    List<CatalogEntry> entries =
-        wanted.isEmpty()
-            ? List.of()
-            : catalog.list(
-                CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
-                    .changing(NeededRights.of(script.statement()))
-                    .asOf(latestPast(tables)));
+    request =
+        CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
+            .changing(NeededRights.of(script.statement()))
+            .asOf(latestPast(tables));
+    List<CatalogEntry> entries = wanted.isEmpty() ? List.of() : catalog.list(request);
     if (!tables.isEmpty()) {
       catalog.readAhead(entries);
     }
-    names = new ResolvedNames(entries);
-    return names;
+    ResolvedNames found = new ResolvedNames(entries);
+    names = found;
+    for (Target target : targets) {
+      if (target.name().isAttached() && target.kind() != Target.Kind.CATALOG) {
+        found.requireCatalog(target.name(), target.place());
+        Located.at(target.place(), () -> catalog.standInFor(UsedNames.nameOf(target), request))
+            .ifPresent(entry -> found.standIn(target.name(), entry));
+      }
+    }
+    return found;
   }
 
   ResolvedNames resolve(Target... targets) throws IOException {
@@ -136,6 +149,7 @@ final class Binder {
       entry = resolve(List.of(target), query.tables()).require(target);
       if (entry.id().equals(id)) {
         reads.put(id, Read.of(entry));
+        refreshed = entry;
         return new Defined(entry, definition, query);
       }
     }
@@ -144,8 +158,15 @@ final class Binder {
         .error(Code.INVALID_VIEW, "The view " + entry.name() + " keeps being replaced");
   }
 
-  /** The entries that these name. */
-  List<EntryName> entryNames(List<TableReference> tables) {
+  /** The entries that a new view reads, once its query has been compiled. */
+  List<EntryName> viewReads(List<TableReference> tables) {
+    return entryNames(tables).stream()
+        .map(name -> governors.getOrDefault(name, name))
+        .distinct()
+        .toList();
+  }
+
+  private List<EntryName> entryNames(List<TableReference> tables) {
     return tables.stream()
         .filter(table -> !catalog.system().has(table.name()))
         .map(table -> ResolvedNames.entryName(table.name(), table.place()))
@@ -300,7 +321,14 @@ final class Binder {
                 Code.NOT_SUPPORTED,
                 "A materialized view can't read '" + name + "', whose rows depend on who asks");
       }
+      if (name.isAttached()
+          && name.schema().equals(TableName.INFORMATION_SCHEMA)
+          && !catalog.attached().catalogs().contains(name.catalog())) {
+        throw ResolvedNames.missing(new TableName(name.catalog(), "", ""), table.place());
+      }
       return catalog.system().scan(name);
+    } else if (name.isAttached()) {
+      return scan(attached(table).version(), table);
     }
     CatalogEntry entry =
         Objects.requireNonNull(names).find(ResolvedNames.entryName(name, table.place()));
@@ -333,10 +361,7 @@ final class Binder {
           open.isEmpty() ? table.place() : script.place());
     }
     return switch (entry.kind()) {
-      case TABLE, MATERIALIZED_VIEW ->
-          table.withRowIds() && table.asOf() == null
-              ? catalog.table(entry).scanWithRowIds()
-              : scan(catalog.table(entry), table);
+      case TABLE, MATERIALIZED_VIEW -> scan(catalog.table(entry), table);
       case VIEW -> view(entry, table.place());
       default -> {
         StoredDefinition definition = Objects.requireNonNull(external);
@@ -344,6 +369,26 @@ final class Binder {
         yield new Plan.Scan(files.location(), definition.schema(), files.options());
       }
     };
+  }
+
+  private AttachedTable attached(TableReference use) throws IOException {
+    ResolvedNames known = Objects.requireNonNull(names);
+    known.requireCatalog(use.name(), use.place());
+    EntryName name = ResolvedNames.entryName(use.name(), use.place());
+    CatalogEntry view = open.isEmpty() ? refreshed : known.find(open.getLast());
+    AttachedTable table =
+        view == null
+            ? catalog.attached().open(name, known.all(), request)
+            : catalog.attached().openThrough(view, name, known.all());
+    if (table == null) {
+      throw ResolvedNames.missing(use.name(), use.place());
+    } else if (open.isEmpty()) {
+      governors.put(name, table.governor().name());
+    }
+    catalog.storage().willRead(List.of(Row.of(name.toString(), table.version().version())));
+    Read read = open.isEmpty() ? Read.of(table.governor()) : Read.throughView(table.governor());
+    reads.merge(read.id(), read, Read::and);
+    return table;
   }
 
   private Plan.Scan scan(ExternalTable table) throws IOException {
@@ -355,7 +400,7 @@ final class Binder {
   private static Plan scan(Snapshots table, TableReference use) {
     AsOf asOf = use.asOf();
     if (asOf == null) {
-      return table.scan();
+      return use.withRowIds() ? table.scanWithRowIds() : table.scan();
     }
     return asOf.isVersion()
         ? table.scanVersion(asOf.value())

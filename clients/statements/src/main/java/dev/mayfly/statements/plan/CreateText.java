@@ -7,13 +7,14 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.AttachedChanges;
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.Description;
+import dev.mayfly.catalogs.reading.StoredDefinition;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.Description;
-import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -34,7 +35,9 @@ final class CreateText {
     String name = target.name().quoted();
     String text =
         switch (entry.kind()) {
-          case TABLE -> {
+          case CATALOG -> AttachedChanges.textOf(entry);
+          case ATTACHED_SCHEMA -> "CREATE SCHEMA " + name;
+          case TABLE, ATTACHED_TABLE -> {
             TableDefinition table = catalog.table(entry).definition();
             yield "CREATE TABLE "
                 + name

@@ -3,6 +3,9 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.CatalogSource;
+import dev.mayfly.catalogs.reading.StoredDefinition;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -16,9 +19,6 @@ import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.CatalogSource;
-import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,12 +90,24 @@ final class Creations {
   }
 
   Draft table(Statement.CreateTable create) throws IOException {
+    List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
+    if (create.target().name().isAttached()) {
+      Function<List<Statement.Property>, Table> definer =
+          given ->
+              catalog.define(
+                  create.target().name(),
+                  TableProperties.of(given)
+                      .define(columns, create.comment(), Table.SETTINGS_LEVEL));
+      return Draft.of(
+          catalog
+              .attachedChanges()
+              .create(create, UsedNames.nameOf(create.target()), definer, script.words()));
+    }
     TableProperties properties = TableProperties.of(create.properties());
     Vacancy vacancy = vacancy(create.target(), EntryKind.TABLE, create.ifExists(), List.of());
     if (vacancy == null) {
       return Draft.NOTHING;
     }
-    List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
     return Draft.storing(
         define(create.target(), properties.define(columns, create.comment(), catalog.level())),
         vacancy::fill);
@@ -186,7 +199,7 @@ final class Creations {
     return Draft.storing(
         StoredDefinition.ofView(columns, create.comment(), create.text(), script.settings())
             .upload(),
-        head -> vacancy.fill(head).reading(binder.entryNames(query.tables())));
+        head -> vacancy.fill(head).reading(binder.viewReads(query.tables())));
   }
 
   Draft materializedView(Statement.CreateMaterializedView create, Refreshes refreshes)
@@ -204,7 +217,7 @@ final class Creations {
     refuseLoop(create.target(), vacancy);
     Schema columns = NewColumns.of(ways.best().schema(), List.of(), create.query().place());
     return Draft.ofRows(
-        vacancy.fill(null).byCommitStage().reading(binder.entryNames(query.tables())),
+        vacancy.fill(null).byCommitStage().reading(binder.viewReads(query.tables())),
         refreshes.first(
             define(
                 create.target(),

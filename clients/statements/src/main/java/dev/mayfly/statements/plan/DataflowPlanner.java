@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.submit.JobPlanner;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.operators.planner.Costs;
@@ -27,7 +28,6 @@ import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.sql.script.Tokens;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.commit.Commit;
@@ -99,7 +99,7 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
       return PlannedTransaction.ofQuery(Planner.plan(result, catalog.storage()), binder.reads());
     }
     CatalogEntry entry = names.requireTable(targets.getFirst());
-    Write write = Write.commit(entry, List.of(Privilege.INSERT));
+    Write write = catalog.commit(entry, List.of(Privilege.INSERT));
     return new PlannedTransaction(
             append(
                 result,

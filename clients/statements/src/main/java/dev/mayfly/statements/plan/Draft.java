@@ -53,7 +53,11 @@ public record Draft(
   }
 
   static Draft of(Write write) {
-    return new Draft(List.of(write), List.of(), null);
+    return of(List.of(write));
+  }
+
+  static Draft of(List<Write> writes) {
+    return new Draft(writes, List.of(), null);
   }
 
   static Draft ofRows(Write write, TaskGraph graph) {

@@ -1,5 +1,7 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.catalogs.reading.CatalogReader;
+import dev.mayfly.catalogs.reading.CatalogSource;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
@@ -10,13 +12,12 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.statements.catalog.CatalogSource;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Plans the changes of an entry that leave its head alone. */
@@ -52,10 +53,7 @@ final class EntryChanges {
               Code.NOT_SUPPORTED,
               "CASCADE drops fewer than " + Transaction.MOST_WRITES + " tables and views");
     }
-    return new Draft(
-        Stream.concat(contents.stream(), Stream.of(entry)).map(Write::drop).toList(),
-        List.of(),
-        null);
+    return Draft.of(Stream.concat(contents.stream(), Stream.of(entry)).map(Write::drop).toList());
   }
 
   /** The seal checks again that a schema is left empty. */
@@ -95,13 +93,11 @@ final class EntryChanges {
 
   Draft rights(Statement.Rights rights) throws IOException {
     Target target = rights.target();
-    CatalogEntry entry = binder.resolve(target).requireAnyKind(target);
     Set<Privilege> possible =
-        entry.kind() == EntryKind.ROLE
+        target.kind() == Target.Kind.ROLE
             ? EnumSet.of(Privilege.MEMBER)
             : EnumSet.range(
-                Privilege.SELECT,
-                entry.kind() == EntryKind.SCHEMA ? Privilege.CREATE : Privilege.DELETE);
+                Privilege.SELECT, target.name().isSchema() ? Privilege.CREATE : Privilege.DELETE);
     List<Privilege> privileges =
         rights.privileges().isEmpty()
             ? List.copyOf(possible)
@@ -110,9 +106,18 @@ final class EntryChanges {
       throw target.place().error(Code.NOT_SUPPORTED, "CREATE is a right on a schema");
     }
     String grantee = Objects.requireNonNullElse(rights.grantee(), CatalogSource.EVERYONE);
+    Function<CatalogEntry, Write> change =
+        entry ->
+            rights.revokes()
+                ? Write.revoke(entry, grantee, privileges, rights.grantOption())
+                : Write.grant(entry, grantee, privileges, rights.grantOption());
+    if (!target.name().isAttached()) {
+      return Draft.of(change.apply(binder.resolve(target).requireAnyKind(target)));
+    }
     return Draft.of(
-        rights.revokes()
-            ? Write.revoke(entry, grantee, privileges, rights.grantOption())
-            : Write.grant(entry, grantee, privileges, rights.grantOption()));
+        catalog
+            .attachedChanges()
+            .rights(UsedNames.nameOf(target), rights.revokes(), change)
+            .orElseThrow(() -> ResolvedNames.missing(target.name(), target.place())));
   }
 }

@@ -7,10 +7,10 @@ import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 
 /** Gives a place in the SQL to the refusals of code that knows of none. */
-final class Located {
+public final class Located {
   private Located() {}
 
-  static <T> T at(Place place, Parallel.Call<T> step) throws IOException {
+  public static <T> T at(Place place, Parallel.Call<T> step) throws IOException {
     try {
       return step.run();
     } catch (BadInputException e) {

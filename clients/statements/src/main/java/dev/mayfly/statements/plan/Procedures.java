@@ -1,6 +1,7 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
@@ -11,7 +12,6 @@ import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.Upkeep;

@@ -8,6 +8,7 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What all of a statement's names mean, as of one place in the log. */
 public final class ResolvedNames {
   private final Map<EntryName, CatalogEntry> entries = new LinkedHashMap<>();
+  private final Map<TableName, CatalogEntry> standIns = new HashMap<>();
 
   ResolvedNames(List<CatalogEntry> found) {
     found.forEach(entry -> entries.put(entry.name(), entry));
@@ -24,18 +26,14 @@ public final class ResolvedNames {
 
   /** The entry that a name needs. That of {@code t$files} is {@code t}. */
   public static EntryName entryName(TableName name, Place place) {
-    if (!name.catalog().equals(TableName.CATALOG)) {
-      throw place.error(
-          Code.CATALOG_NOT_FOUND,
-          "Catalog '%s' not found; tables are in the catalog %s"
-              .formatted(name.catalog(), TableName.CATALOG));
-    } else if (Math.max(name.schema().length(), name.table().length())
-        > EntryName.MOST_CHARACTERS) {
+    if (Math.max(name.schema().length(), name.table().length()) > EntryName.MOST_CHARACTERS) {
       throw place.error(
           Code.NOT_SUPPORTED, "A name may have " + EntryName.MOST_CHARACTERS + " characters");
     }
     int sign = name.table().indexOf('$', 1);
-    return new EntryName(name.schema(), sign < 0 ? name.table() : name.table().substring(0, sign));
+    return name.isAttached()
+        ? EntryName.attached(name.catalog(), name.schema(), name.table())
+        : new EntryName(name.schema(), sign < 0 ? name.table() : name.table().substring(0, sign));
   }
 
   List<CatalogEntry> all() {
@@ -48,7 +46,22 @@ public final class ResolvedNames {
 
   /** The entry of that very name, whatever its kind. */
   @Nullable CatalogEntry find(Target target) {
-    return entries.get(new EntryName(target.name().schema(), target.name().table()));
+    TableName name = target.name();
+    return name.isAttached() && !name.schema().isEmpty()
+        ? standIns.get(name)
+        : entries.get(
+            new EntryName(name.schema(), name.table(), name.isAttached() ? name.catalog() : null));
+  }
+
+  void standIn(TableName attached, CatalogEntry entry) {
+    standIns.put(attached, entry);
+  }
+
+  /** Refuses a name in a catalog that is not attached. */
+  void requireCatalog(TableName name, Place place) {
+    if (name.isAttached() && find(EntryName.ofCatalog(name.catalog())) == null) {
+      throw missing(new TableName(name.catalog(), "", ""), place);
+    }
   }
 
   /** A table may be a view here. */
@@ -74,7 +87,7 @@ public final class ResolvedNames {
   /** A table whose files Mayfly writes. */
   CatalogEntry requireTable(Target target) {
     CatalogEntry entry = require(target);
-    if (entry.kind() != EntryKind.TABLE) {
+    if (entry.kind() != EntryKind.TABLE && entry.kind() != EntryKind.ATTACHED_TABLE) {
       throw wrongKind(target, entry, "whose rows and columns no statement changes");
     }
     return entry;
@@ -110,7 +123,9 @@ public final class ResolvedNames {
   /** dbt and SQLAlchemy look for Trino's words. */
   static SqlException missing(TableName name, Place place) {
     if (name.schema().isEmpty()) {
-      return place.error(Code.ROLE_NOT_FOUND, "Role '" + name + "' does not exist");
+      return name.isAttached()
+          ? place.error(Code.CATALOG_NOT_FOUND, "Catalog '" + name + "' not found")
+          : place.error(Code.ROLE_NOT_FOUND, "Role '" + name + "' does not exist");
     }
     return name.isSchema()
         ? place.error(Code.SCHEMA_NOT_FOUND, "Schema '" + name + "' does not exist")
@@ -120,6 +135,7 @@ public final class ResolvedNames {
   static SqlException taken(Target target) {
     Code code =
         switch (target.kind()) {
+          case CATALOG -> Code.ALREADY_EXISTS;
           case SCHEMA -> Code.SCHEMA_ALREADY_EXISTS;
           case ROLE -> Code.ROLE_ALREADY_EXISTS;
           case TABLE, VIEW, MATERIALIZED_VIEW -> Code.TABLE_ALREADY_EXISTS;

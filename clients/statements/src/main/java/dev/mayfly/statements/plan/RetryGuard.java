@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -9,7 +10,6 @@ import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.SqlException;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.commit.Commit;
 import java.io.IOException;
 import java.time.Instant;
@@ -163,7 +163,7 @@ public record RetryGuard(
     Instant time = noted.version() == 0 ? sentAt : Instant.ofEpochMilli(noted.version());
     return new Found(
         entry.id(),
-        entry.kind().hasRows()
+        entry.kind().hasRows() || entry.kind() == EntryKind.ATTACHED_TABLE
             ? catalog.table(entry).versionAt(time).orElse(entry.version())
             : entry.version());
   }

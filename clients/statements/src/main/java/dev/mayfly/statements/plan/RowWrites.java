@@ -5,10 +5,10 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
-import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.QueryText;
@@ -16,7 +16,6 @@ import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.UnmatchedRows;
@@ -98,7 +97,7 @@ final class RowWrites {
   private Draft write(
       Bound bound, TableWrite how, UnaryOperator<Plan> shape, Stream<Privilege> needed) {
     return Draft.writing(
-        Write.commit(bound.entry(), needed.distinct().sorted().toList()),
+        catalog.commit(bound.entry(), needed.distinct().sorted().toList()),
         how,
         bound.ways().map(shape).map(StoredRoundings::refuse));
   }

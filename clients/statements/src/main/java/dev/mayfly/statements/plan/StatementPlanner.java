@@ -6,6 +6,8 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.catalogs.AttachedChanges;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
@@ -26,7 +28,6 @@ import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableWrites;
@@ -142,7 +143,8 @@ public final class StatementPlanner {
     Target subject = show.subject();
     if (subject == null
         || catalog.system().has(subject.name())
-        || subject.name().equals(TableName.of(TableName.INFORMATION_SCHEMA, ""))) {
+        || (subject.name().isSchema()
+            && subject.name().schema().equals(TableName.INFORMATION_SCHEMA))) {
       return binder.plans(query);
     }
     CatalogEntry entry = binder.resolve(subject).requireAnyKind(subject);
@@ -177,7 +179,8 @@ public final class StatementPlanner {
     TaskGraph graph = draft.graph();
     for (TableWrites.Rows rows : draft.rows()) {
       Write write = draft.writes().getFirst();
-      CatalogEntry table = write.action() == Write.Action.COMMIT ? entries.get(write.id()) : null;
+      String id = write.outside() == null ? write.id() : write.outside().uuid();
+      CatalogEntry table = write.action() == Write.Action.COMMIT ? entries.get(id) : null;
       var terms =
           table == null
               ? Commit.Terms.NONE
@@ -259,11 +262,14 @@ public final class StatementPlanner {
   }
 
   private Draft draft(Statement.Change change, Alterations.Sending sending) throws IOException {
+    AttachedChanges.requireSupported(change);
     Creations creations = new Creations(binder, catalog, script);
     EntryChanges entries = new EntryChanges(binder, catalog);
     return switch (change) {
       case Statement.Transaction _ ->
           throw new IllegalStateException("a transaction is planned step by step");
+      case Statement.CreateCatalog create ->
+          Draft.of(catalog.attachedChanges().attach(create, UsedNames.nameOf(create.target())));
       case Statement.CreateSchema create -> creations.schema(create);
       case Statement.CreateRole create -> creations.role(create.target());
       case Statement.CreateTable create -> creations.table(create);

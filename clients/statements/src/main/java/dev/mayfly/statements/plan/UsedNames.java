@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.catalogs.reading.SystemTables;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.ParsedQuery;
@@ -9,7 +10,6 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.SystemTables;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

@@ -1,5 +1,6 @@
 package dev.mayfly.statements.transaction;
 
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.scheduler.api.PhaseStatus;
@@ -8,7 +9,6 @@ import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.CommitTerms;
 import dev.mayfly.tables.PrivateTable;
 import dev.mayfly.tables.TableWrites;

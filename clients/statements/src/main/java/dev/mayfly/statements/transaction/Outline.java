@@ -72,10 +72,11 @@ record Outline(
 
   static Transaction pins(
       List<UsedNames> steps,
+      List<EntryName> selected,
       CatalogRequest request,
       PrivateCatalog catalog,
       @Nullable CommitKey key) {
-    Set<EntryName> direct = new LinkedHashSet<>(request.selected());
+    Set<EntryName> direct = new LinkedHashSet<>(selected);
     for (UsedNames step : steps) {
       // A later step may read it under its new name.
       if (step.script().statement() instanceof Statement.Rename rename

@@ -1,5 +1,7 @@
 package dev.mayfly.statements.transaction;
 
+import dev.mayfly.catalogs.AttachedChanges;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.scheduler.api.PhaseStatus;
@@ -7,19 +9,21 @@ import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.Draft;
+import dev.mayfly.statements.plan.Located;
 import dev.mayfly.statements.plan.RetryGuard;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.statements.plan.UsedNames;
 import dev.mayfly.tables.TableWrites;
 import dev.mayfly.tables.commit.PrivateCommit;
+import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,19 +81,25 @@ public final class Phase {
   public static Phase first(
       Script transaction, @Nullable CommitKey key, RetryGuard guard, CatalogReader cluster)
       throws IOException {
+    AttachedChanges.requireSupported((Statement.Change) transaction.statement());
     List<Outline.Move> moves = Outline.movesOf(transaction);
     List<UsedNames> steps = Outline.stepsIn(moves);
     CatalogRequest request = UsedNames.requestFor(steps, cluster.system());
     var catalog = new PrivateCatalog(cluster, request);
+    Map<List<?>, OutsideTable> versions = new ConcurrentHashMap<>();
+    List<EntryName> selected =
+        Located.at(
+            transaction.place(),
+            () -> cluster.attached().keeping(versions).governorsOf(request, cluster.list(request)));
     var outline =
         new Outline(
             moves,
-            Outline.pins(steps, request, catalog, key),
+            Outline.pins(steps, selected, request, catalog, key),
             guard,
             guard.newNotesOn(UsedNames.writtenBy(transaction), cluster),
             cluster.level(),
             UUID.randomUUID().toString(),
-            new ConcurrentHashMap<>());
+            versions);
     return new Phase(outline, cluster, 0, catalog);
   }
 

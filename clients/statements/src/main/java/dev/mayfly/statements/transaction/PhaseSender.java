@@ -1,6 +1,7 @@
 package dev.mayfly.statements.transaction;
 
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.input.StoreCatalog;
@@ -9,7 +10,6 @@ import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.catalog.Head;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.commit.PrivateCommit;
 import java.io.IOException;
 import java.io.InputStream;

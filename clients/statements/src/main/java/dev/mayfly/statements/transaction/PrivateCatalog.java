@@ -1,5 +1,6 @@
 package dev.mayfly.statements.transaction;
 
+import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
@@ -12,7 +13,6 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.Draft;
 import dev.mayfly.tables.PrivateTable;
 import dev.mayfly.tables.Table;

@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.sql.script.SqlSettings;
-import dev.mayfly.sql.script.TableName;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -28,7 +27,7 @@ record SessionWords(ReservedWords words, SqlSettings settings, @Nullable String 
   Expr value(SqlIdentifier name) {
     String word = name.getSimple().toUpperCase(Locale.ROOT);
     return switch (word) {
-      case "CURRENT_CATALOG" -> Exprs.literal(TableName.CATALOG);
+      case "CURRENT_CATALOG" -> Exprs.literal(settings.catalog());
       case "CURRENT_SCHEMA" -> new Expr.Literal(settings.schema(), Type.VARCHAR);
       case "CURRENT_USER" -> {
         Refusals.refuseIf(

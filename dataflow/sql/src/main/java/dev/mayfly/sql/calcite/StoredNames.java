@@ -155,12 +155,12 @@ final class StoredNames {
   /** Shortens {@code schema.table.column}, if the table's own name can mean nothing else. */
   private void dropSchema(SqlIdentifier column) {
     List<String> parts = column.names;
-    int first = parts.size() > 3 && parts.getFirst().equalsIgnoreCase(TableName.CATALOG) ? 2 : 1;
+    int first = parts.size() > 3 && isUsed(parts.get(0), parts.get(1), parts.get(2)) ? 2 : 1;
     TableName table = TableName.of(parts.get(first - 1), parts.get(first));
-    Set<Optional<TableName>> meanings = aliases.getOrDefault(table.table(), Set.of());
-    if (aliases.containsKey(parts.getFirst()) || !meanings.contains(Optional.of(table))) {
+    if (aliases.containsKey(parts.getFirst())
+        || !isUsed(first == 2 ? parts.getFirst() : null, table.schema(), table.table())) {
       return;
-    } else if (meanings.size() > 1) {
+    } else if (aliases.getOrDefault(table.table(), Set.of()).size() > 1) {
       throw Refusals.at(
           column.getParserPosition(),
           "Several tables of this query are called '"
@@ -168,5 +168,15 @@ final class StoredNames {
               + "', so give this one an alias");
     }
     column.setNames(parts.subList(first, parts.size()), null);
+  }
+
+  /** Whether a stored table with no alias has this name, in some catalog or in any. */
+  private boolean isUsed(@Nullable String catalog, String schema, String table) {
+    return aliases.getOrDefault(table, Set.of()).stream()
+        .flatMap(Optional::stream)
+        .anyMatch(
+            name ->
+                name.schema().equalsIgnoreCase(schema)
+                    && (catalog == null || name.catalog().equalsIgnoreCase(catalog)));
   }
 }

@@ -69,8 +69,7 @@ final class AlterReader {
     boolean ifExists = tokens.skip("IF", "EXISTS");
     Target target = names.target(kind);
     if (tokens.skip("RENAME", "TO")) {
-      return new Statement.Rename(
-          target, ifExists, names.inSchema(target.name().schema()).target(kind));
+      return new Statement.Rename(target, ifExists, names.beside(target.name()).target(kind));
     } else if (!ifExists && tokens.skip("SET", "AUTHORIZATION")) {
       return new Statement.SetOwner(target, names.user());
     } else if (kind != Target.Kind.TABLE) {
@@ -160,6 +159,14 @@ final class AlterReader {
         new Alteration.Execute(new Identifier(ROLL_BACK, place), snapshot(), null);
     tokens.expect(")");
     return new Statement.AlterTable(
-        names.complete(Target.Kind.TABLE, List.of(schema, table), place), false, rollBack);
+        names.complete(
+            Target.Kind.TABLE,
+            List.of(
+                procedure.startsWith("system") ? names.currentCatalog() : TableName.CATALOG,
+                schema,
+                table),
+            place),
+        false,
+        rollBack);
   }
 }

@@ -26,8 +26,9 @@ final class CreateReader {
       return new Statement.CreateRole(names.role());
     }
     boolean replaces = tokens.skip("OR", "REPLACE");
-    if (replaces && tokens.peek().is("SCHEMA")) {
-      throw tokens.unsupported("CREATE OR REPLACE SCHEMA");
+    if (replaces && (tokens.peek().is("SCHEMA") || tokens.peek().is("CATALOG"))) {
+      throw tokens.unsupported(
+          "CREATE OR REPLACE " + tokens.peek().text().toUpperCase(Locale.ROOT));
     }
     boolean external = tokens.skip("EXTERNAL", "TABLE");
     boolean temporary =
@@ -50,6 +51,7 @@ final class CreateReader {
                   .formatted(target.name()));
     }
     return switch (kind) {
+      case CATALOG -> catalog(target, ifExists);
       case SCHEMA -> schema(target, ifExists);
       case VIEW -> view(target, ifExists);
       case MATERIALIZED_VIEW -> materializedView(target, ifExists);
@@ -60,6 +62,17 @@ final class CreateReader {
                   target, ifExists, ExternalTable.read(tokens, dialect))
               : table(target, ifExists);
     };
+  }
+
+  private Statement catalog(Target target, IfExists ifExists) {
+    tokens.expect("USING");
+    Identifier connector = names.identifier("a connector's name");
+    if (!connector.name().equals("iceberg")) {
+      throw connector
+          .place()
+          .error(SqlException.Code.NOT_SUPPORTED, "The only connector is iceberg");
+    }
+    return new Statement.CreateCatalog(target, ifExists, propertiesIfAny());
   }
 
   private Statement schema(Target target, IfExists ifExists) {

@@ -19,8 +19,14 @@ final class NameReader {
     this.settings = settings;
   }
 
-  NameReader inSchema(String other) {
-    return new NameReader(tokens, settings.inSchema(other), bareNames);
+  /** One for the names that stand beside another. */
+  NameReader beside(TableName other) {
+    return new NameReader(
+        tokens, settings.inCatalog(other.catalog()).inSchema(other.schema()), bareNames);
+  }
+
+  String currentCatalog() {
+    return settings.catalog();
   }
 
   /** Reads the kind of an entry, and refuses by name whatever else a verb is applied to. */
@@ -63,7 +69,16 @@ final class NameReader {
   }
 
   Target complete(Target.Kind kind, List<String> parts, Place place) {
-    if (kind != Target.Kind.SCHEMA) {
+    if (kind == Target.Kind.CATALOG) {
+      String name = String.join(".", parts);
+      if (!name.matches("(?!(mayfly|system)$)[a-z][a-z0-9_]*")) {
+        throw place.error(
+            SqlException.Code.NOT_SUPPORTED,
+            "An attached catalog's name starts with a letter, has only ASCII letters, digits and _,"
+                + " and is not mayfly or system");
+      }
+      return new Target(kind, new TableName(name, "", ""), place);
+    } else if (kind != Target.Kind.SCHEMA) {
       if (parts.size() == 1) {
         bareNames.accept(new Identifier(parts.getFirst(), place));
       }
@@ -71,7 +86,7 @@ final class NameReader {
     } else if (parts.size() > 2) {
       throw place.error(SqlException.Code.SYNTAX_ERROR, "A schema's name has one or two parts");
     }
-    String catalog = parts.size() == 2 ? parts.getFirst() : TableName.CATALOG;
+    String catalog = parts.size() == 2 ? parts.getFirst() : settings.catalog();
     return new Target(kind, new TableName(catalog, parts.getLast(), ""), place);
   }
 

@@ -26,8 +26,8 @@ final class ShowReader {
     } else if (tokens.skip("CATALOGS")) {
       return query(
           null,
-          "SELECT name AS \"Catalog\" FROM (VALUES ('%s')) AS catalogs (name) WHERE %s"
-              .formatted(TableName.CATALOG, like("name")));
+          "SELECT catalog_name AS \"Catalog\" FROM system.metadata.catalogs WHERE %s ORDER BY 1"
+              .formatted(like("catalog_name")));
     } else if (tokens.skip("SCHEMAS")) {
       return schemas();
     } else if (tokens.skip("TABLES")) {
@@ -50,19 +50,19 @@ final class ShowReader {
   private Statement schemas() {
     boolean named = skipFrom();
     Place place = tokens.place();
-    String catalog = named ? tokens.name("a catalog's name") : TableName.CATALOG;
+    String catalog = named ? tokens.name("a catalog's name") : names.currentCatalog();
     return query(
         names.complete(Target.Kind.SCHEMA, List.of(catalog, TableName.INFORMATION_SCHEMA), place),
-        "SELECT schema_name AS \"Schema\" FROM information_schema.schemata WHERE %s ORDER BY 1"
-            .formatted(like("schema_name")));
+        "SELECT schema_name AS \"Schema\" FROM %s.schemata WHERE %s ORDER BY 1"
+            .formatted(schemaOf(catalog), like("schema_name")));
   }
 
   private Statement tables() {
     Target schema = skipFrom() ? names.target(Target.Kind.SCHEMA) : names.currentSchema();
     return query(
         schema,
-        "SELECT table_name AS \"Table\" FROM information_schema.tables WHERE %s AND %s ORDER BY 1"
-            .formatted(within(schema), like("table_name")));
+        "SELECT table_name AS \"Table\" FROM %s.tables WHERE %s AND %s ORDER BY 1"
+            .formatted(schemaOf(schema.name().catalog()), within(schema), like("table_name")));
   }
 
   private Statement columns() {
@@ -72,9 +72,9 @@ final class ShowReader {
         """
         SELECT column_name AS "Column", data_type AS "Type", '' AS "Extra",
           coalesce("comment", '') AS "Comment"
-        FROM information_schema.columns WHERE %s AND %s ORDER BY ordinal_position
+        FROM %s.columns WHERE %s AND %s ORDER BY ordinal_position
         """
-            .formatted(within(table), like("column_name")));
+            .formatted(schemaOf(table.name().catalog()), within(table), like("column_name")));
   }
 
   private Statement grants() {
@@ -86,9 +86,11 @@ final class ShowReader {
           grantee_type AS "Grantee Type", table_catalog AS "Catalog", table_schema AS "Schema",
           table_name AS "Table", privilege_type AS "Privilege", is_grantable AS "Grantable",
           with_hierarchy AS "With Hierarchy"
-        FROM information_schema.table_privileges WHERE %s ORDER BY 6, 7, 3, 8
+        FROM %s.table_privileges WHERE %s ORDER BY 6, 7, 3, 8
         """
-            .formatted(table == null ? "TRUE" : within(table)));
+            .formatted(
+                schemaOf(table == null ? names.currentCatalog() : table.name().catalog()),
+                table == null ? "TRUE" : within(table)));
   }
 
   /** A schema holds none, but dbt asks before it drops one. */
@@ -101,6 +103,10 @@ final class ShowReader {
         FROM information_schema.schemata WHERE FALSE AND %s
         """
             .formatted(like("schema_name")));
+  }
+
+  private static String schemaOf(String catalog) {
+    return new TableName(catalog, TableName.INFORMATION_SCHEMA, "").quoted();
   }
 
   private static String within(Target target) {

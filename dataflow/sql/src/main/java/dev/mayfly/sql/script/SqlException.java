@@ -18,6 +18,7 @@ public final class SqlException extends IllegalArgumentException {
     MISSING_SCHEMA_NAME,
     MISSING_COLUMN_NAME,
     DUPLICATE_COLUMN_NAME,
+    ALREADY_EXISTS,
     SCHEMA_ALREADY_EXISTS,
     TABLE_ALREADY_EXISTS,
     COLUMN_ALREADY_EXISTS,

@@ -74,6 +74,15 @@ public sealed interface Statement {
     REPLACE
   }
 
+  /** CREATE CATALOG, which attaches an Iceberg REST catalog. */
+  record CreateCatalog(Target target, IfExists ifExists, List<Property> properties)
+      implements Change {
+    @Override
+    public String type() {
+      return "CREATE CATALOG";
+    }
+  }
+
   /** CREATE SCHEMA. */
   record CreateSchema(Target target, IfExists ifExists, @Nullable String owner) implements Change {
     @Override

@@ -6,10 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The whole name of a table or a view, or of a schema if {@code table} is empty, or of a role if
- * {@code schema} is. Names ignore letter case, so they are kept in lower case.
+ * {@code schema} is, or of an attached catalog if both are. Names ignore letter case, so they are
+ * kept in lower case.
  */
 public record TableName(String catalog, String schema, String table) {
-  /** The one catalog that holds tables. */
+  /** The cluster's own catalog. */
   public static final String CATALOG = "mayfly";
 
   public static final String INFORMATION_SCHEMA = "information_schema";
@@ -28,7 +29,8 @@ public record TableName(String catalog, String schema, String table) {
   }
 
   /** Completes a table's name of one to three parts. */
-  public static TableName complete(List<String> parts, @Nullable String schema, Place place) {
+  public static TableName complete(
+      List<String> parts, String catalog, @Nullable String schema, Place place) {
     if (parts.size() > 3 || parts.contains("")) {
       throw place.error(
           SqlException.Code.SYNTAX_ERROR,
@@ -36,13 +38,18 @@ public record TableName(String catalog, String schema, String table) {
     } else if (parts.size() == 3) {
       return new TableName(parts.get(0), parts.get(1), parts.get(2));
     } else if (parts.size() == 2) {
-      return of(parts.getFirst(), parts.getLast());
+      return new TableName(catalog, parts.getFirst(), parts.getLast());
     } else if (schema == null) {
       throw place.error(
           SqlException.Code.MISSING_SCHEMA_NAME,
           "'%s' has no schema, and none is set; write SCHEMA.%<s".formatted(parts.getFirst()));
     }
-    return of(schema, parts.getFirst());
+    return new TableName(catalog, schema, parts.getFirst());
+  }
+
+  /** Whether it is, or lies in, another catalog than the cluster's own. */
+  public boolean isAttached() {
+    return !catalog.equals(CATALOG);
   }
 
   public boolean isTemporary() {
@@ -68,6 +75,9 @@ public record TableName(String catalog, String schema, String table) {
 
   @Override
   public String toString() {
+    if (schema.isEmpty() && isAttached()) {
+      return catalog;
+    }
     return schema.isEmpty() || isTemporary()
         ? table
         : catalog + "." + schema + (isSchema() ? "" : "." + table);

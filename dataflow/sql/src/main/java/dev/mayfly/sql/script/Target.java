@@ -17,6 +17,7 @@ public record Target(Kind kind, TableName name, Place place) {
 
   /** The words before the name. An external table counts as a table. */
   public enum Kind {
+    CATALOG,
     SCHEMA,
     TABLE,
     VIEW,

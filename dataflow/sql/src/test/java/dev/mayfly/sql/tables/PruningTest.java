@@ -16,6 +16,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.scan.Bounds;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
@@ -196,7 +197,9 @@ class PruningTest {
     Wanted wanted = new Wanted(scan.index().fields(), Exprs.and(scan.conditions()));
     TableMetadata table = TableMetadataParser.fromJson(lake.text(lake.head("t").key()));
     for (var filter :
-        List.of(Filters.anyOf(List.of(wanted), table), Filters.allBut(wanted, table))) {
+        List.of(
+            Filters.anyOf(List.of(wanted), table, Bounds.ofOwn(table)),
+            Filters.allBut(wanted, table))) {
       CountingRow row = new CountingRow();
       var _ =
           new org.apache.iceberg.expressions.Evaluator(table.schema().asStruct(), filter).eval(row);

@@ -12,26 +12,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Judges what has been committed to a table since a transaction was planned. */
-record CatchUp(Commit commit, NextHead next, long baseVersion) {
+record CatchUp(Commit commit, NextHead next) {
   private static final String CHANGED = "had rows changed that the statement reads or replaces";
 
   /**
    * Looks for a conflict. If a compaction has taken files that the transaction removes, it gives
-   * way: that part of it is undone.
+   * way: that part of it is undone. Another engine's compaction can't be, and so is a conflict if
+   * it has taken a file whose rows the statement has changed.
    *
    * @param rewritten the keys of the files that it removes by name
    * @throws BadInputException if it would erase rows that it must spare
    */
   Optional<String> conflict(List<RowsUsed> uses, Set<String> rewritten) {
     requireSpared(uses);
-    FileChoice read =
-        next.holding(uses.stream().flatMap(each -> each.reads().stream()).distinct().toList());
+    List<Wanted> wanted = uses.stream().flatMap(each -> each.reads().stream()).distinct().toList();
+    FileChoice read = next.holding(wanted);
     List<FileChoice> replaced =
         uses.stream().map(each -> each.replaced(next)).filter(files -> !files.isEmpty()).toList();
     if (read.isEmpty() && replaced.isEmpty()) {
       return Optional.empty();
     }
-    Conflicts since = Conflicts.since(commit.planned(), next.table(), next.storage()).orElse(null);
+    Conflicts since = Conflicts.since(commit.planned(), next.table(), next.allFiles()).orElse(null);
     if (since == null) {
       return Optional.of("was rolled back, or had its history expired");
     }
@@ -39,6 +40,10 @@ record CatchUp(Commit commit, NextHead next, long baseVersion) {
     Conflicts rivals = written.isEmpty() ? since : since.butForLoads(written);
     if (rivals.touch(read) || replaced.stream().anyMatch(rivals::touch)) {
       return Optional.of(CHANGED);
+    } else if (next.isShared()) {
+      return next.find(rewritten, wanted).size() == rewritten.size()
+          ? Optional.empty()
+          : Optional.of("had files compacted whose rows the statement changes");
     }
     Set<String> needed = new HashSet<>(rewritten);
     replaced.stream().flatMap(since::compactedAmong).map(TableFile::key).forEach(needed::add);
@@ -62,7 +67,7 @@ record CatchUp(Commit commit, NextHead next, long baseVersion) {
   private void requireSpared(List<RowsUsed> uses) {
     Commit.Spared spared = commit.terms().spared();
     if (spared != null
-        && spared.version() != baseVersion
+        && spared.version() != next.baseVersion()
         && !uses.stream()
             .map(each -> each.erased(next))
             .allMatch(files -> files.isEmpty() || SameRows.in(files, spared.version()))) {

@@ -2,6 +2,7 @@ package dev.mayfly.tables.commit;
 
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
+import dev.mayfly.tables.scan.SharedStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,12 +35,35 @@ record Change(List<TableFile> removed, List<TableFile> added) {
     return new Change(List.of(), files.stream().map(TableFile::of).toList());
   }
 
-  /** What a commit did to some files. */
+  /**
+   * Whether a commit did anything to some files. Another engine's delete file need not say which
+   * files it is for, so it counts for all of its partition.
+   */
+  static boolean touches(@Nullable Snapshot parent, Snapshot commit, FileChoice files) {
+    if (!(files.storage() instanceof SharedStorage)) {
+      return !between(parent, commit, files).isEmpty();
+    }
+    return !locationsIn(onlyIn(parent, commit, files), files)
+        .equals(locationsIn(onlyIn(commit, parent, files), files));
+  }
+
+  private static List<String> locationsIn(List<ManifestFile> manifests, FileChoice files) {
+    return Stream.concat(
+            files.dataIn(manifests, DataFile::location).stream(),
+            files.deletesIn(manifests, DeleteFile::location).stream())
+        .sorted()
+        .toList();
+  }
+
+  private static List<ManifestFile> onlyIn(
+      @Nullable Snapshot one, @Nullable Snapshot other, FileChoice files) {
+    return without(files.manifestsOf(one), files.manifestsOf(other), each -> each);
+  }
+
+  /** What a commit did to some files of one of Mayfly's own tables. */
   static Change between(@Nullable Snapshot parent, Snapshot commit, FileChoice files) {
-    List<ManifestFile> before =
-        without(files.manifestsOf(parent), files.manifestsOf(commit), each -> each);
-    List<ManifestFile> after =
-        without(files.manifestsOf(commit), files.manifestsOf(parent), each -> each);
+    List<ManifestFile> before = onlyIn(parent, commit, files);
+    List<ManifestFile> after = onlyIn(commit, parent, files);
     List<DataFile> earlier = files.dataIn(before, DataFile::copy);
     List<DataFile> later = files.dataIn(after, DataFile::copy);
     List<DeleteFile> hid = files.deletesIn(before, DeleteFile::copy);

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * All that a statement decided about one table.
  *
  * @param table its name, for messages
+ * @param prefixes those of its attached catalog, or none if it is the cluster's own
  * @param created the metadata of a table that has no head yet, as JSON
  * @param reads what the statement read of the table
  */
 public record Commit(
     String table,
     String bucket,
+    List<String> prefixes,
     Planned planned,
     @Nullable String created,
     List<Wanted> reads,
@@ -74,7 +76,7 @@ public record Commit(
   public record Deleted(Wanted rows) implements Removal {}
 
   public Commit under(Terms other) {
-    return new Commit(table, bucket, planned, created, reads, removal, other);
+    return new Commit(table, bucket, prefixes, planned, created, reads, removal, other);
   }
 
   @Override

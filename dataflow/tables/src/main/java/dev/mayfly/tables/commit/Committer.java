@@ -63,7 +63,7 @@ final class Committer {
     NextHead.Written own = next.read(part.inputs().getFirst(), part.rewritten());
     RowsUsed used = usedBy(own);
     conflict =
-        new CatchUp(commit, next, base.version())
+        new CatchUp(commit, next)
             .conflict(
                 List.of(used, new RowsUsed(part.alsoRead(), new Commit.Nothing(), List.of())),
                 rewrittenBy(own));
@@ -75,6 +75,10 @@ final class Committer {
       return new TableCommit.NewHeads(List.of(next.store(Change.NONE, timeMs)), 0, List.of());
     }
     Work work = workOf(own, used, part.inputs());
+    TableCommit.Mark mark = base.mark();
+    if (mark != null) {
+      return request(work, mark, timeMs);
+    }
     Long loaded = null;
     if (commit.removal() instanceof Commit.Loaded(Load load)) {
       var record = new RecordCommitter(next, context);
@@ -97,6 +101,14 @@ final class Committer {
         work.rows(),
         List.copyOf(taken.keySet()),
         loaded);
+  }
+
+  private TableCommit.Request request(Work work, TableCommit.Mark mark, long timeMs) {
+    if (work.files().isEmpty()) {
+      return new TableCommit.Request(ByteBuffer.allocate(0), List.of(), work.rows());
+    }
+    next.change(work.files(), Map.of());
+    return next.request(work.files(), mark, timeMs, work.rows());
   }
 
   /** A head that only its transaction sees, and the count of rows that its statements report. */

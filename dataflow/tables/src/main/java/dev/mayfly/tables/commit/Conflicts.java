@@ -3,6 +3,7 @@ package dev.mayfly.tables.commit;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
+import dev.mayfly.tables.scan.SharedStorage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,7 +32,8 @@ final class Conflicts {
   private record Step(@Nullable Snapshot parent, Snapshot commit) {
 
     boolean compacts() {
-      return commit.operation().equals(DataOperations.REPLACE);
+      // Another engine's expiry may have erased the name of its parent.
+      return DataOperations.REPLACE.equals(commit.operation()) && parent != null;
     }
   }
 
@@ -62,7 +65,7 @@ final class Conflicts {
   /** The commits after a version in the catalog, unless the rows of that version have expired. */
   static Optional<Conflicts> afterVersion(long version, TableMetadata head, FileIO storage) {
     Predicate<@Nullable Snapshot> isEarlier =
-        snapshot -> snapshot == null || versionOf(snapshot) <= version;
+        snapshot -> snapshot == null || versionOf(snapshot, storage) <= version;
     return since(isEarlier, head).or(() -> since(isEarlier, History.whole(head, storage)));
   }
 
@@ -73,7 +76,7 @@ final class Conflicts {
   static boolean wentBackFrom(long version, TableMetadata head, FileIO storage) {
     TableMetadata whole = History.whole(head, storage);
     return whole.snapshots().stream()
-        .filter(snapshot -> versionOf(snapshot) <= version)
+        .filter(snapshot -> versionOf(snapshot, storage) <= version)
         .max(Comparator.comparingLong(Snapshot::sequenceNumber))
         .filter(
             last ->
@@ -82,6 +85,10 @@ final class Conflicts {
                         whole)
                     .isEmpty())
         .isPresent();
+  }
+
+  private static long versionOf(Snapshot snapshot, FileIO storage) {
+    return storage instanceof SharedStorage ? snapshot.sequenceNumber() : versionOf(snapshot);
   }
 
   static long versionOf(Snapshot snapshot) {
@@ -113,14 +120,16 @@ final class Conflicts {
 
   /** Whether rows have changed in any of these files. */
   boolean touch(FileChoice files) {
-    return !files.isEmpty() && !changes(false, files).allMatch(Change::isEmpty);
+    return !files.isEmpty()
+        && over(false, files, step -> Change.touches(step.parent(), step.commit(), files))
+            .anyMatch(touched -> touched);
   }
 
   /** Those of the chosen files that compactions have removed. */
   Stream<TableFile> compactedAmong(FileChoice files) {
     return files.isEmpty()
         ? Stream.of()
-        : changes(true, files).flatMap(each -> each.removed().stream());
+        : compactionsAmong(files).flatMap(each -> each.removed().stream());
   }
 
   /**
@@ -130,7 +139,7 @@ final class Conflicts {
   Change compactionsOf(Set<String> keys, FileChoice all) {
     Set<String> needed = new HashSet<>(keys);
     List<Change> parts = new ArrayList<>();
-    changes(true, all)
+    compactionsAmong(all)
         .flatMap(compaction -> compaction.byPartition(all.table()).stream())
         .forEachOrdered(
             part -> {
@@ -142,7 +151,11 @@ final class Conflicts {
     return Change.sum(parts);
   }
 
-  private Stream<Change> changes(boolean compactions, FileChoice files) {
+  private Stream<Change> compactionsAmong(FileChoice files) {
+    return over(true, files, step -> Change.between(step.parent(), step.commit(), files));
+  }
+
+  private <T> Stream<T> over(boolean compactions, FileChoice files, Function<Step, T> look) {
     List<Step> chosen = steps.stream().filter(step -> step.compacts() == compactions).toList();
     // A snapshot keeps its list once it is read. Each step would wait for two lists in turn.
     chosen.stream()
@@ -151,9 +164,6 @@ final class Conflicts {
         .distinct()
         .gather(Gatherers.mapConcurrent(2 * CONCURRENT_COMMITS, files::manifestsOf))
         .forEach(_ -> {});
-    return chosen.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_COMMITS, step -> Change.between(step.parent(), step.commit(), files)));
+    return chosen.stream().gather(Gatherers.mapConcurrent(CONCURRENT_COMMITS, look));
   }
 }

@@ -104,7 +104,7 @@ final class Expiry {
     for (String key : LoadRecord.keysOnlyIn(expiry.table.snapshots(), staying, storage)) {
       lists.add(key);
     }
-    return Heads.store(context, storage, next, Heads.gains(files, next, storage))
+    return Heads.store(context, storage, next, Heads.gains(files, next, storage, storage))
         .releasing(
             lists.finish(),
             new TableCommit.Survivors(

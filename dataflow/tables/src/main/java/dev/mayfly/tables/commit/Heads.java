@@ -13,6 +13,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 
 /** Stores the heads that commit stages make. */
 public final class Heads {
@@ -35,23 +36,26 @@ public final class Heads {
   }
 
   /** The locations of all that a table gains by a change of its files. */
-  static List<String> gains(Change files, TableMetadata table, MetadataFiles storage) {
+  static List<String> gains(Change files, TableMetadata table, MetadataFiles storage, FileIO all) {
     return Stream.of(
             files.addedData().stream().map(DataFile::location),
             files.addedDeletes().stream().map(DeleteFile::location),
-            newMetadata(table, storage).stream())
+            newMetadata(table, storage, all).stream())
         .flatMap(each -> each)
         .toList();
   }
 
   /** The manifests and lists that a table gains. The library also writes some that it gives up. */
-  private static List<String> newMetadata(TableMetadata table, MetadataFiles storage) {
+  private static List<String> newMetadata(TableMetadata table, MetadataFiles storage, FileIO all) {
     return table.snapshots().stream()
-        .filter(snapshot -> storage.hasWritten(snapshot.manifestListLocation()))
+        .filter(
+            snapshot ->
+                snapshot.manifestListLocation() != null
+                    && storage.hasWritten(snapshot.manifestListLocation()))
         .flatMap(
             snapshot ->
                 Stream.concat(
-                    snapshot.allManifests(storage).stream().map(ManifestFile::path),
+                    snapshot.allManifests(all).stream().map(ManifestFile::path),
                     Stream.of(snapshot.manifestListLocation())))
         .filter(storage::hasWritten)
         .distinct()

@@ -129,7 +129,7 @@ final class NetCommitter {
   }
 
   private Optional<String> catchUp(List<RowsUsed> uses, Change files) {
-    var since = new CatchUp(net.commit(), next, base.version());
+    var since = new CatchUp(net.commit(), next);
     Set<String> removed = CatchUp.keysOf(files.removed().stream());
     if (net.alterations().isEmpty()) {
       return since.conflict(uses, removed);

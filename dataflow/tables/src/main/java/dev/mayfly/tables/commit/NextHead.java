@@ -15,8 +15,10 @@ import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.metadata.TableFile;
+import dev.mayfly.tables.rest.SnapshotRequest;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.SharedStorage;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import dev.mayfly.tables.write.WrittenFile;
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.EnvironmentContext;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RowDelta;
@@ -45,6 +48,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /** One table in one run of a commit stage, on its way from its base to its next head. */
@@ -55,6 +59,10 @@ final class NextHead {
   private final TaskContext context;
   private final long baseVersion;
   private final MetadataFiles storage;
+
+  /** The same, but for a table of another catalog. */
+  private final FileIO allFiles;
+
   private TableMetadata start;
   private Draft draft;
   private final long earliestMs;
@@ -74,13 +82,23 @@ final class NextHead {
     }
     this.commit = commit;
     this.context = context;
-    baseVersion = base.version();
+
     storage = MetadataFiles.writtenBy(context, commit.bucket());
     start =
         commit.created() != null
             ? TableMetadataParser.fromJson(commit.created())
             : storage.readHead(Objects.requireNonNull(base.head()), commit.bucket());
-    draft = new Draft(Stamps.without(start), storage);
+    if (commit.prefixes().isEmpty()) {
+      allFiles = storage;
+      baseVersion = base.version();
+    } else {
+      storage.writeFor(start);
+      var shared = new SharedFiles(storage, context, commit);
+      shared.requireWhole(start);
+      allFiles = shared;
+      baseVersion = start.currentSnapshot().sequenceNumber();
+    }
+    draft = new Draft(Stamps.without(start), allFiles);
     earliestMs = Stamps.earliestAfter(start, base.nowMs());
   }
 
@@ -98,12 +116,26 @@ final class NextHead {
     return storage;
   }
 
+  FileIO allFiles() {
+    return allFiles;
+  }
+
+  /** Whether other engines write the table too. */
+  boolean isShared() {
+    return allFiles instanceof SharedStorage;
+  }
+
+  /** In another catalog, the sequence number of its current snapshot stands for this. */
+  long baseVersion() {
+    return baseVersion;
+  }
+
   FileChoice holding(List<Wanted> rows) {
-    return new FileChoice(table(), storage, Filters.anyOf(rows, table()));
+    return new FileChoice(table(), allFiles, Filters.anyOf(rows, table(), allFiles));
   }
 
   Removals removals(Commit.Removal removal) {
-    return new Removals(commit.table(), table(), storage, removal);
+    return new Removals(commit.table(), table(), allFiles, removal);
   }
 
   /** Those files that have one of these keys, among the ones that may hold some rows. */
@@ -144,12 +176,13 @@ final class NextHead {
   TableFile hiding(TableFile file, InputFile deletes, long rows) {
     DataFile data = file.data();
     return new TableFile(
+        file.key(),
         data,
-        FileEntries.entryOf(deletes, rows, data, table().spec(data.specId()), commit.bucket()));
+        FileEntries.entryOf(deletes, rows, data, table().spec(data.specId()), storage.style()));
   }
 
   DataFile entryOf(StoredObject object, ByteBuffer note) {
-    return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), commit.bucket());
+    return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), storage.style());
   }
 
   /** Changes the definition, or goes back to an earlier snapshot. */
@@ -213,26 +246,30 @@ final class NextHead {
   /** The library merges small manifests once it has enough, and reads them one after the other. */
   private void readAheadOfMerging() {
     Snapshot current = table().currentSnapshot();
-    List<ManifestFile> manifests = current == null ? List.of() : current.dataManifests(storage);
-    List<String> newest = new ArrayList<>();
+    List<ManifestFile> manifests = current == null ? List.of() : current.dataManifests(allFiles);
+    List<ManifestFile> newest = new ArrayList<>();
     long room = TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT;
     for (ManifestFile manifest : manifests) {
       room -= manifest.length();
       if (room >= 0) {
-        newest.add(manifest.path());
+        newest.add(manifest);
       }
     }
     if (newest.size() + 1 >= TableProperties.MANIFEST_MIN_MERGE_COUNT_DEFAULT) {
-      storage.readAhead(newest);
+      MetadataFiles.readAhead(newest, allFiles);
     }
   }
 
   private void apply(SnapshotUpdate<?> update, long version) {
     readAheadOfMerging();
-    update.set(Commit.VERSION, Long.toString(version));
-    String loads = record == null ? LoadRecord.locationIn(table().currentSnapshot()) : record;
-    if (loads != null) {
-      update.set(LoadRecord.SUMMARY, loads);
+    if (isShared()) {
+      update.set(EnvironmentContext.ENGINE_NAME, "mayfly");
+    } else {
+      update.set(Commit.VERSION, Long.toString(version));
+      String loads = record == null ? LoadRecord.locationIn(table().currentSnapshot()) : record;
+      if (loads != null) {
+        update.set(LoadRecord.SUMMARY, loads);
+      }
     }
     commit(update);
   }
@@ -271,7 +308,19 @@ final class NextHead {
         context,
         storage,
         dated(timeMs),
-        Stream.concat(Heads.gains(files, table(), storage).stream(), ofRecord).toList());
+        Stream.concat(Heads.gains(files, table(), storage, allFiles).stream(), ofRecord).toList());
+  }
+
+  /**
+   * What asks another catalog for the one snapshot that has been added, with this change of files.
+   */
+  TableCommit.Request request(Change files, TableCommit.Mark mark, long timeMs, long rows) {
+    return new TableCommit.Request(
+        ByteBuffer.wrap(SnapshotRequest.of(start, dated(timeMs).currentSnapshot(), mark).bytes()),
+        Heads.gains(files, table(), storage, allFiles).stream()
+            .map(((SharedStorage) allFiles)::keyOf)
+            .toList(),
+        rows);
   }
 
   /** The head as it is so far, with the time of the commit. */

@@ -24,8 +24,8 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
     return switch (removal) {
       case Commit.Nothing _, Commit.Loaded _, Commit.Found _, Commit.Altered _ ->
           choice(Expressions.alwaysFalse());
-      case Commit.Replaced(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table));
-      case Commit.Deleted(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table));
+      case Commit.Replaced(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table, storage));
+      case Commit.Deleted(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table, storage));
       case Commit.WrittenPartitions _ -> {
         PartitionSet partitions = PartitionSet.create(table.specsById());
         added.forEach(file -> partitions.add(file.specId(), file.partition()));

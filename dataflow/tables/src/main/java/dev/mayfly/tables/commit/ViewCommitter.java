@@ -147,7 +147,7 @@ final class ViewCommitter {
               file.object(),
               WrittenFile.decode(context.note(file)),
               empty.spec(),
-              commit.bucket()));
+              storage.style()));
     }
     NextHead.commit(append.set(Commit.VERSION, Long.toString(version)));
     return draft.current();

@@ -4,6 +4,7 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.parquet.ColumnMetrics;
 import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.EntryStyle;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
@@ -38,7 +39,7 @@ final class WarmUp {
     Snapshot current = storage.readHead(head, BUCKET).currentSnapshot();
     List<ManifestFile> all = current == null ? List.of() : current.allManifests(storage);
     if (manifests && all.size() <= FEW_MANIFESTS) {
-      storage.readAhead(all.stream().map(ManifestFile::path).toList());
+      MetadataFiles.readAhead(all, storage);
     }
   }
 
@@ -77,6 +78,6 @@ final class WarmUp {
             0,
             List.of(0)),
         spec,
-        BUCKET);
+        EntryStyle.inBucket(BUCKET));
   }
 }

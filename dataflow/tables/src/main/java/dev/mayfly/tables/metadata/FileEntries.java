@@ -40,13 +40,13 @@ public final class FileEntries {
   private FileEntries() {}
 
   public static DataFile entryOf(
-      StoredObject object, WrittenFile written, PartitionSpec spec, String bucket) {
+      StoredObject object, WrittenFile written, PartitionSpec spec, EntryStyle style) {
     DataFiles.Builder entry =
         DataFiles.builder(spec)
-            .withPath(MetadataFiles.location(bucket, object.key()))
+            .withPath(style.locationOf(object.key()))
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(object.size())
-            .withMetrics(metrics(object.rows(), written, spec))
+            .withMetrics(metrics(object.rows(), written, spec, style))
             .withSortOrderId(written.orderId())
             .withSplitOffsets(written.groupOffsets());
     if (!spec.fields().isEmpty()) {
@@ -60,13 +60,13 @@ public final class FileEntries {
    * which.
    */
   public static DeleteFile entryOf(
-      InputFile deletes, long rows, DataFile data, PartitionSpec spec, String bucket) {
+      InputFile deletes, long rows, DataFile data, PartitionSpec spec, EntryStyle style) {
     int paths = MetadataColumns.DELETE_FILE_PATH.fieldId();
     ByteBuffer path = ByteBuffer.wrap(data.location().getBytes(StandardCharsets.UTF_8));
     FileMetadata.Builder entry =
         FileMetadata.deleteFileBuilder(spec)
             .ofPositionDeletes()
-            .withPath(MetadataFiles.location(bucket, deletes.key()))
+            .withPath(style.locationOf(deletes.key()))
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(deletes.size())
             .withReferencedDataFile(data.location())
@@ -77,7 +77,9 @@ public final class FileEntries {
                     Map.of(paths, rows),
                     Map.of(paths, 0L),
                     null,
-                    Map.of(paths, path, CHECKSUMS_FIELD, encoded(deletes.checksums())),
+                    style.bounded().test(CHECKSUMS_FIELD)
+                        ? Map.of(paths, path, CHECKSUMS_FIELD, encoded(deletes.checksums()))
+                        : Map.of(paths, path),
                     Map.of(paths, path)));
     return (spec.fields().isEmpty() ? entry : entry.withPartition(data.partition())).build();
   }
@@ -100,7 +102,8 @@ public final class FileEntries {
     return values;
   }
 
-  private static Metrics metrics(long rows, WrittenFile written, PartitionSpec spec) {
+  private static Metrics metrics(
+      long rows, WrittenFile written, PartitionSpec spec, EntryStyle style) {
     Map<Integer, Long> sizes = new HashMap<>();
     Map<Integer, Long> values = new HashMap<>();
     Map<Integer, Long> nulls = new HashMap<>();
@@ -125,6 +128,8 @@ public final class FileEntries {
     }
     lower.put(CHECKSUMS_FIELD, encoded(written.checksums()));
 
+    List.of(lower, upper)
+        .forEach(bounds -> bounds.keySet().removeIf(id -> !style.bounded().test(id)));
     return new Metrics(rows, sizes, values, nulls, nans, lower, upper);
   }
 

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -50,7 +51,7 @@ public final class MetadataFiles implements FileIO {
 
   private final transient FileSource source;
   private final transient @Nullable TaskContext task;
-  private final String bucket;
+  private transient EntryStyle style;
   private final transient Map<String, byte[]> written = new ConcurrentHashMap<>();
   private final transient Map<String, byte[]> kept = new ConcurrentHashMap<>();
   private final transient AtomicLong keptBytes = new AtomicLong();
@@ -58,7 +59,7 @@ public final class MetadataFiles implements FileIO {
   private MetadataFiles(FileSource source, @Nullable TaskContext task, String bucket) {
     this.source = source;
     this.task = task;
-    this.bucket = bucket;
+    this.style = EntryStyle.inBucket(bucket);
   }
 
   /** One that can't write. */
@@ -69,6 +70,15 @@ public final class MetadataFiles implements FileIO {
   /** One that writes segments of a task. */
   public static MetadataFiles writtenBy(TaskContext task, String bucket) {
     return new MetadataFiles(task::read, task, bucket);
+  }
+
+  /** Call this before anything is written to another catalog's table. */
+  public void writeFor(TableMetadata shared) {
+    style = EntryStyle.sharing(shared);
+  }
+
+  public EntryStyle style() {
+    return style;
   }
 
   /** The name by which other engines find an object. */
@@ -131,23 +141,38 @@ public final class MetadataFiles implements FileIO {
   }
 
   /** Reads these at once, for a commit that would read one after the other. */
-  public void readAhead(List<String> locations) {
-    locations.stream()
-        .filter(location -> !hasWritten(location) && !kept.containsKey(location))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::newInputFile))
+  public static void readAhead(List<ManifestFile> manifests, FileIO storage) {
+    manifests.stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, storage::newInputFile))
         .forEach(_ -> {});
+  }
+
+  /** Reads one object. */
+  public interface Fetch {
+    byte[] bytes() throws IOException;
+  }
+
+  /** An object's bytes, which a commit fetches only once while it has room for them. */
+  public byte[] keeping(String name, Fetch fetch) {
+    byte[] bytes = kept.get(name);
+    if (bytes == null) {
+      try {
+        bytes = fetch.bytes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (task != null && keptBytes.addAndGet(bytes.length) <= MOST_KEPT_BYTES) {
+        kept.put(name, bytes);
+      }
+    }
+    return bytes;
   }
 
   @Override
   public InputFile newInputFile(String location) {
-    byte[] bytes = written.getOrDefault(location, kept.get(location));
-    if (bytes == null) {
-      bytes = stored(location);
-      if (task != null && keptBytes.addAndGet(bytes.length) <= MOST_KEPT_BYTES) {
-        kept.put(location, bytes);
-      }
-    }
-    return new InMemoryInputFile(location, bytes);
+    byte[] own = written.get(location);
+    return new InMemoryInputFile(
+        location, own == null ? keeping(location, () -> stored(location)) : own);
   }
 
   private byte[] stored(String location) {
@@ -221,13 +246,13 @@ public final class MetadataFiles implements FileIO {
       }
       byte[] bytes = buffer.toByteArray();
       ObjectWriter object =
-          writer.createSegment(
+          writer.createTableFile(
               bytes.length
                   + "."
                   + HexFormat.of().toHexDigits(checksumOf(bytes))
                   + location.substring(location.lastIndexOf('.')));
       object.write(bytes);
-      location = MetadataFiles.location(bucket, object.finish(0).key());
+      location = style.locationOf(object.finish(0).key());
       written.put(location, bytes);
     }
   }

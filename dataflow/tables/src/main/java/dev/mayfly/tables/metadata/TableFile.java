@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  * A data file as one snapshot has it. In Mayfly's tables it has at most one delete file, which
  * names no other, and which leaves the table with it. So a change of its hidden rows can be judged
  * as the replacement of one such pair by another.
+ *
+ * @param key what scans call the data file
  */
-public record TableFile(DataFile data, @Nullable DeleteFile deletes) {
+public record TableFile(String key, DataFile data, @Nullable DeleteFile deletes) {
+  /** One in the cluster's bucket. */
+  public TableFile(DataFile data, @Nullable DeleteFile deletes) {
+    this(MetadataFiles.keyOf(data.location()), data, deletes);
+  }
+
   /** One that hides no row. */
   public static TableFile of(DataFile data) {
     return new TableFile(data, null);
@@ -29,11 +36,6 @@ public record TableFile(DataFile data, @Nullable DeleteFile deletes) {
           "The table has delete files that this version of Mayfly can't read.");
     }
     return new TableFile(data, deletes.isEmpty() ? null : deletes.getFirst());
-  }
-
-  /** That of the data file. */
-  public String key() {
-    return MetadataFiles.keyOf(data.location());
   }
 
   /** Equal for two of these only if they have the same rows in the same file. */
@@ -64,7 +66,7 @@ public record TableFile(DataFile data, @Nullable DeleteFile deletes) {
 
   /** A copy that may be kept, and that lacks the data file's bounds. */
   public TableFile withoutStats() {
-    return new TableFile(data.copyWithoutStats(), deletes);
+    return new TableFile(key, data.copyWithoutStats(), deletes);
   }
 
   /** The file as a scan reads it. */

@@ -1,6 +1,8 @@
 package dev.mayfly.tables.outside;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.scan.Bounds;
+import dev.mayfly.tables.scan.SharedStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,13 +18,13 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /** The objects that another engine's table may name: those in any bucket of the cluster's store. */
-public final class OutsideFiles implements FileIO {
+public final class OutsideFiles implements SharedStorage {
   private static final long serialVersionUID = 1;
 
   /** Each metadata file is held whole. */
@@ -60,12 +62,46 @@ public final class OutsideFiles implements FileIO {
   private final transient Lister lister;
   private final String bucket;
 
+  /** Those under which all its objects must lie, if it has any. */
+  private final transient List<String> prefixes;
+
   /** The bucket is the cluster's. */
   public OutsideFiles(Store store, Sizes sizes, Lister lister, String bucket) {
+    this(store, sizes, lister, bucket, List.of());
+  }
+
+  private OutsideFiles(
+      Store store, Sizes sizes, Lister lister, String bucket, List<String> prefixes) {
+    this.prefixes = prefixes;
     this.sizes = sizes;
     this.store = store;
     this.lister = lister;
     this.bucket = bucket;
+  }
+
+  /**
+   * Only those under an attached catalog's prefixes, each of the form {@code s3://BUCKET/PATH/}.
+   */
+  public OutsideFiles within(List<String> declared) {
+    return new OutsideFiles(store, sizes, lister, bucket, List.copyOf(declared));
+  }
+
+  List<String> prefixes() {
+    return prefixes;
+  }
+
+  @Override
+  public Bounds boundsOf(TableMetadata table) {
+    return OutsideFields.of(table, table.currentSnapshot(), table.schema()).bounds();
+  }
+
+  /** Refuses a table whose current snapshot lists fewer files than it states. */
+  public void requireAllFilesOf(TableMetadata table) {
+    try {
+      new SnapshotTotals(table, table.currentSnapshot(), this, false).requireAllFiles();
+    } catch (IOException e) {
+      throw new StorageFault(e);
+    }
   }
 
   /** A user may also give a key of the cluster's bucket. */
@@ -73,15 +109,20 @@ public final class OutsideFiles implements FileIO {
     return given.contains("://") ? given : "s3://" + bucket + "/" + given.replaceFirst("^/+", "");
   }
 
-  /** What scans call the object at a location. */
-  String keyOf(String location) {
+  @Override
+  public String keyOf(String location) {
     Matcher url = URL.matcher(location);
     if (!url.matches()) {
       throw new BadInputException(
           "%s is not like s3://BUCKET/KEY, and Mayfly reads only from its cluster's store."
               .formatted(location));
+    }
+    String name = "s3://" + url.group(1) + "/" + url.group(2);
+    if (!prefixes.isEmpty()
+        && (prefixes.stream().noneMatch(name::startsWith) || (name + "/").contains("/../"))) {
+      throw new BadInputException(location + " lies under none of its catalog's prefixes.");
     } else if (!url.group(1).equals(bucket)) {
-      return "s3://" + url.group(1) + "/" + url.group(2);
+      return name;
     } else if (url.group(2).matches("(?s)(.*/)?_mayfly/.*")) {
       // That would go around their grants, and around the pins that keep them from expiry.
       throw new BadInputException(
@@ -108,7 +149,8 @@ public final class OutsideFiles implements FileIO {
     return lister.list(prefix);
   }
 
-  static byte[] bounded(InputStream in, String name) throws IOException {
+  /** Reads a whole metadata file. */
+  public static byte[] bounded(InputStream in, String name) throws IOException {
     byte[] bytes = in.readNBytes(MOST_BYTES);
     if (in.read() >= 0) {
       throw new BadInputException("%s has over %d MiB.".formatted(name, MOST_BYTES >> 20));

@@ -4,14 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.TableOptions;
-import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.rest.Reply;
 import dev.mayfly.tables.rest.RestCatalog;
 import dev.mayfly.tables.rest.SignIn;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Snapshots;
+import dev.mayfly.tables.scan.Wanted;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +21,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -75,6 +78,12 @@ public final class OutsideTable implements Snapshots {
     } catch (OutsideFiles.StorageFault e) {
       throw e.getCause();
     }
+  }
+
+  /** One of an attached catalog, from the JSON of its metadata. */
+  public static OutsideTable of(String name, byte[] metadata, OutsideFiles files) {
+    return new OutsideTable(
+        name, reading(name, () -> parse(JsonUtil.mapper().readTree(metadata))), files, null, true);
   }
 
   private static JsonNode fetch(String location, IcebergOptions options, OutsideFiles files)
@@ -165,6 +174,50 @@ public final class OutsideTable implements Snapshots {
     return new OutsideTable(name, metadata, files, columns, checksUncounted);
   }
 
+  public String name() {
+    return name;
+  }
+
+  public String uuid() {
+    return String.valueOf(metadata.uuid());
+  }
+
+  public @Nullable String property(String key) {
+    return metadata.properties().get(key);
+  }
+
+  /** Its columns, of which none may have a type that Mayfly can't read. */
+  public List<NestedField> columns() {
+    return reading(
+        name,
+        () ->
+            OutsideFields.of(metadata, metadata.currentSnapshot(), metadata.schema())
+                .columns(listed));
+  }
+
+  public TableMetadata metadata() {
+    return metadata;
+  }
+
+  public OutsideFiles files() {
+    return files;
+  }
+
+  /** Those of its attached catalog. */
+  public List<String> prefixes() {
+    return files.prefixes();
+  }
+
+  /** Where Mayfly's files go, as {@code s3://BUCKET/PATH/}. It must lie under a prefix. */
+  public String folder() {
+    return reading(name, () -> files.keyOf(metadata.location().replaceFirst("/*$", "/data/")));
+  }
+
+  /** The sequence number of its current snapshot, or zero. */
+  public long sequence() {
+    return metadata.currentSnapshot() == null ? 0 : metadata.currentSnapshot().sequenceNumber();
+  }
+
   /** Differs between any two versions of tables whose rows may differ. */
   public String version() {
     Snapshot current = metadata.currentSnapshot();
@@ -179,7 +232,35 @@ public final class OutsideTable implements Snapshots {
 
   @Override
   public Plan.Scan scan() {
-    return scan(metadata.currentSnapshot(), metadata.schema());
+    return scan(metadata.currentSnapshot(), metadata.schema(), false);
+  }
+
+  @Override
+  public Plan.Scan scanWithRowIds() {
+    return scan(metadata.currentSnapshot(), metadata.schema(), true);
+  }
+
+  /**
+   * What is wanted of each current file that may hold some rows, given its entry and how it is
+   * read.
+   */
+  public <T> List<T> filesHolding(List<Wanted> rows, BiFunction<DataFile, InputFile, T> wanted) {
+    Snapshot current = metadata.currentSnapshot();
+    return filesIn(current, OutsideFields.of(metadata, current, metadata.schema()), rows, wanted);
+  }
+
+  private <T> List<T> filesIn(
+      @Nullable Snapshot snapshot,
+      OutsideFields fields,
+      List<Wanted> rows,
+      BiFunction<DataFile, InputFile, T> wanted) {
+    return snapshot == null
+        ? List.of()
+        : reading(
+            name,
+            () ->
+                new ScannedFiles(snapshot, files, fields, fields.columns(listed))
+                    .in(rows, checksUncounted, wanted));
   }
 
   @Override
@@ -190,7 +271,8 @@ public final class OutsideTable implements Snapshots {
         snapshot,
         schema == null
             ? metadata.schema()
-            : metadata.schemasById().getOrDefault(schema, metadata.schema()));
+            : metadata.schemasById().getOrDefault(schema, metadata.schema()),
+        false);
   }
 
   @Override
@@ -198,28 +280,23 @@ public final class OutsideTable implements Snapshots {
     return scanVersion(Snapshots.idAt(time, metadata, name));
   }
 
-  private Plan.Scan scan(@Nullable Snapshot snapshot, org.apache.iceberg.Schema schema) {
+  private Plan.Scan scan(
+      @Nullable Snapshot snapshot, org.apache.iceberg.Schema schema, boolean withRowIds) {
     var fields = OutsideFields.of(metadata, snapshot, schema);
     List<NestedField> columns = reading(name, () -> fields.columns(listed));
     var identity =
         new SnapshotIndex.Identity(
             version(),
             snapshot == null ? null : snapshot.snapshotId(),
-            IcebergTypes.fieldsOf(columns),
+            Snapshots.fieldsOf(columns, withRowIds),
             "");
     // Other writers' totals are optional and ignore deletes, so every count reads the files.
     var index =
         new SnapshotIndex(
             identity,
             null,
-            wanted ->
-                snapshot == null
-                    ? List.of()
-                    : reading(
-                        name,
-                        () ->
-                            new ScannedFiles(snapshot, files, fields, columns)
-                                .in(wanted, checksUncounted)));
-    return new Plan.Scan(name, IcebergTypes.schemaOf(columns), FILE_OPTIONS).withIndex(index);
+            wanted -> filesIn(snapshot, fields, List.of(wanted), (_, input) -> input));
+    return new Plan.Scan(name, Snapshots.schemaOf(columns, withRowIds), FILE_OPTIONS)
+        .withIndex(index);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -37,12 +38,12 @@ final class ScannedFiles {
   /** A data file, without its bounds, and the delete files that apply to it. */
   private record Entry(DataFile file, List<DeleteFile> deletes) {}
 
-  private record Found(String partition, long sequence, InputFile file) {}
+  private record Found(String partition, DataFile entry, InputFile file) {}
 
   /** A partition's files are neighbours, since they share their delete files. */
   private static final Comparator<Found> ORDER =
       Comparator.comparing(Found::partition)
-          .thenComparingLong(Found::sequence)
+          .thenComparingLong(found -> found.entry().dataSequenceNumber())
           .thenComparing(found -> found.file().key());
 
   private final TableMetadata table;
@@ -75,10 +76,13 @@ final class ScannedFiles {
     this.scopes = PartitionMap.create(specs);
   }
 
-  List<InputFile> in(Wanted rows, boolean checksUncounted) throws IOException {
+  /** What is wanted of each file that may hold some rows, given its entry and how it is read. */
+  <T> List<T> in(
+      List<Wanted> rows, boolean checksUncounted, BiFunction<DataFile, InputFile, T> wanted)
+      throws IOException {
     new SnapshotTotals(table, snapshot, files, checksUncounted).requireAllFiles();
     List<Entry> all =
-        new FileChoice(table, specs, origins, Filters.ofOutside(rows, table, fields.bounds()), null)
+        new FileChoice(table, specs, origins, Filters.anyOf(rows, table, fields.bounds()), null)
             .withDeletesIn(snapshot, (data, own) -> new Entry(data.copyWithoutStats(), own));
     trueSizes.putAll(
         MovedDeletes.trueSizes(all.stream().flatMap(each -> each.deletes().stream()), files));
@@ -91,11 +95,14 @@ final class ScannedFiles {
       found.add(
           new Found(
               specOf(file).partitionToPath(file.partition()),
-              file.dataSequenceNumber(),
+              file,
               inputOf(file, FileFormat.PARQUET).amendedBy(amendmentsOf(entry))));
     }
 
-    return found.stream().sorted(ORDER).map(Found::file).toList();
+    return found.stream()
+        .sorted(ORDER)
+        .map(each -> wanted.apply(each.entry(), each.file()))
+        .toList();
   }
 
   private PartitionSpec specOf(DataFile file) {

@@ -115,7 +115,7 @@ public final class RequestFiles {
 
     @Override
     public OutputFile newOutputFile(String name) {
-      return written.computeIfAbsent(folder + name, InMemoryOutputFile::new);
+      return written.computeIfAbsent(folder + name, location -> new InMemoryOutputFile(location));
     }
 
     @Override

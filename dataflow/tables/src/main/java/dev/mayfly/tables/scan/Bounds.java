@@ -14,7 +14,7 @@ import org.apache.iceberg.TableMetadata;
  */
 public record Bounds(Schema schema, Set<Integer> retyped, boolean oldCalendar, boolean otherUnits) {
   /** For a table that only Mayfly writes. It never gives a field's id to another type. */
-  static Bounds ofOwn(TableMetadata table) {
+  public static Bounds ofOwn(TableMetadata table) {
     return new Bounds(table.schema(), Set.of(), false, false);
   }
 }

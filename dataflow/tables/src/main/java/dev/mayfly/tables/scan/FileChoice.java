@@ -72,8 +72,16 @@ public record FileChoice(
         : paired(manifestsOf(snapshot), reader -> reader.filterRows(filter), wanted);
   }
 
-  /** The same, in one of Mayfly's own tables. */
+  /**
+   * The same, for a change. It leaves other engines' delete files as they are, so they are left
+   * out.
+   */
   public <T> List<T> in(@Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
+    if (storage instanceof SharedStorage shared) {
+      return dataIn(
+          isEmpty() ? List.of() : manifestsOf(snapshot),
+          data -> wanted.apply(new TableFile(shared.keyOf(data.location()), data, null)));
+    }
     return withDeletesIn(snapshot, (data, deletes) -> wanted.apply(TableFile.of(data, deletes)));
   }
 

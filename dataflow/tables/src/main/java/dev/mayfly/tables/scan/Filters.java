@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -36,21 +37,23 @@ public final class Filters {
   }
 
   /** Passes every row that one of these wants. */
-  public static Expression anyOf(List<Wanted> wanted, TableMetadata table) {
+  public static Expression anyOf(List<Wanted> wanted, TableMetadata table, FileIO storage) {
+    return anyOf(
+        wanted,
+        table,
+        storage instanceof SharedStorage shared ? shared.boundsOf(table) : Bounds.ofOwn(table));
+  }
+
+  /** The same, given how far the table's bounds mean what they say. */
+  public static Expression anyOf(List<Wanted> wanted, TableMetadata table, Bounds bounds) {
     return join(
         wanted.stream()
             .map(
                 each ->
-                    new Filters(table, each.fields(), Bounds.ofOwn(table))
+                    new Filters(table, each.fields(), bounds)
                         .mayBe(true, ValueLists.searched(each.condition())))
             .toList(),
         true);
-  }
-
-  /** The same for another engine's table, whose bounds may not mean what they say. */
-  public static Expression ofOutside(Wanted wanted, TableMetadata table, Bounds bounds) {
-    return new Filters(table, wanted.fields(), bounds)
-        .mayBe(true, ValueLists.searched(wanted.condition()));
   }
 
   /** Passes every row that is not wanted. So all rows of a file that it rules out are wanted. */

@@ -44,7 +44,7 @@ final class DataFileWriter {
       Vector value = key.column(index);
       partition.add(value.isNull(0) ? null : SingleValues.of(value, 0));
     }
-    object = context.createSegment(WrittenFile.EXTENSION);
+    object = context.createTableFile(WrittenFile.EXTENSION);
     stream = new BlockChecksums(object);
     parquet =
         ParquetWriter.openForTable(

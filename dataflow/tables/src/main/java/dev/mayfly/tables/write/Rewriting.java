@@ -43,7 +43,8 @@ public record Rewriting(FileLayout layout, int slots, Tuning tuning, long leastB
   /** Less is written in the time that it takes to start a task. */
   private static final double LEAST_TASK_BYTES = 4 << 20;
 
-  private static final TableOptions PARQUET = TableOptions.parse(Map.of("format", "parquet"));
+  private static final TableOptions PARQUET =
+      TableOptions.parse(Map.of("format", "parquet", TableOptions.CUTS_TIMES, "true"));
 
   /** What stands for a partition, given its values in Iceberg's binary form. */
   public static String partitionOf(List<byte @Nullable []> values) {

@@ -132,7 +132,7 @@ public final class TallySink implements Sink {
     }
     long gone = positions.getLongCardinality();
     if (spec.hides() && before != null && gone <= before.rows() / 2) {
-      ObjectWriter object = context.createSegment(DELETES);
+      ObjectWriter object = context.createTableFile(DELETES);
       BlockChecksums out = new BlockChecksums(object);
       DeleteFileWriter.writePositions(before.location(), positions, out);
       InputFile file = FileSource.ofSegment(object.finish(gone), out.checksums());

@@ -16,14 +16,14 @@ import java.util.Properties;
 import java.util.StringJoiner;
 
 /** A user with a token and Trino's JDBC driver, who connects as the manual says. */
-record Analyst(TestCluster cluster, String name, String token) {
+public record Analyst(TestCluster cluster, String name, String token) {
   private static final int PERMISSION_DENIED = 4;
 
-  static Analyst untrusted(TestCluster cluster, String name) throws IOException {
+  public static Analyst untrusted(TestCluster cluster, String name) throws IOException {
     return new Analyst(cluster, name, cluster.nodes().addUser(name, Trust.UNTRUSTED));
   }
 
-  Connection connect(String... namesAndValues) throws SQLException {
+  public Connection connect(String... namesAndValues) throws SQLException {
     var properties = new Properties();
     properties.setProperty("user", name);
     if (cluster.nodes().spec().tls()) {
@@ -42,7 +42,7 @@ record Analyst(TestCluster cluster, String name, String token) {
   }
 
   /** Runs statements in one session, and returns the last one's count of rows. */
-  long run(String... statements) throws SQLException {
+  public long run(String... statements) throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       long count = 0;
@@ -53,14 +53,14 @@ record Analyst(TestCluster cluster, String name, String token) {
     }
   }
 
-  List<String> query(String sql) throws SQLException {
+  public List<String> query(String sql) throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       return rows(statement.executeQuery(sql));
     }
   }
 
-  SQLException failureOf(String sql) throws SQLException {
+  public SQLException failureOf(String sql) throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       return (SQLException)
@@ -72,7 +72,7 @@ record Analyst(TestCluster cluster, String name, String token) {
     }
   }
 
-  void isDenied(String... statements) throws SQLException {
+  public void isDenied(String... statements) throws SQLException {
     for (String sql : statements) {
       SQLException failure = failureOf(sql);
       if (failure.getErrorCode() != PERMISSION_DENIED) {
@@ -82,7 +82,7 @@ record Analyst(TestCluster cluster, String name, String token) {
   }
 
   /** Each row as text, with a bar between its values. */
-  static List<String> rows(ResultSet result) throws SQLException {
+  public static List<String> rows(ResultSet result) throws SQLException {
     List<String> rows = new ArrayList<>();
     try (result) {
       while (result.next()) {

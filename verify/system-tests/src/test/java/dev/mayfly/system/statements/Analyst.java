@@ -12,19 +12,19 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** One user's statements in one schema. */
-record Analyst(Statements statements, Session session) {
-  static Analyst inNewSchema(TestCluster cluster, String schema) throws IOException {
+public record Analyst(Statements statements, Session session) {
+  public static Analyst inNewSchema(TestCluster cluster, String schema) throws IOException {
     Analyst analyst =
         new Analyst(new Statements(cluster.client()), Session.DEFAULT.inSchema(schema));
     analyst.run("CREATE SCHEMA " + schema);
     return analyst;
   }
 
-  Analyst withKey(String key) {
+  public Analyst withKey(String key) {
     return new Analyst(statements, session.withKey(key));
   }
 
-  Analyst replacingNewer() {
+  public Analyst replacingNewer() {
     return new Analyst(statements, session.replacingNewer(true));
   }
 
@@ -34,12 +34,12 @@ record Analyst(Statements statements, Session session) {
         .withKey(session.sql().schema() + "/" + day);
   }
 
-  Outcome.Finished run(String sql) throws IOException {
+  public Outcome.Finished run(String sql) throws IOException {
     return statements.execute(sql, session);
   }
 
   /** Each row's values, with spaces between them. */
-  List<String> rows(String sql) throws IOException {
+  public List<String> rows(String sql) throws IOException {
     return statements.query(sql, session).rows().stream()
         .map(
             row ->
@@ -47,7 +47,7 @@ record Analyst(Statements statements, Session session) {
         .toList();
   }
 
-  void assertRefused(String sql, String... phrases) {
+  public void assertRefused(String sql, String... phrases) {
     assertThatThrownBy(
             () -> {
               var _ =

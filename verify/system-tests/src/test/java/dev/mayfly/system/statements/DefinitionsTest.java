@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.catalogs.reading.SystemTable;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.statements.Statements;
-import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;

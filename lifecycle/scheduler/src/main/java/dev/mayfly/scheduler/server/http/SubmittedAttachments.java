@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.storage.BucketKey;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

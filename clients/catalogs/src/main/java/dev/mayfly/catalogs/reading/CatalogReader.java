@@ -1,11 +1,16 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
-import static dev.mayfly.statements.catalog.CatalogSource.nameOf;
+import static dev.mayfly.catalogs.reading.CatalogSource.nameOf;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.catalogs.AttachedCatalogs;
+import dev.mayfly.catalogs.AttachedChanges;
+import dev.mayfly.catalogs.AttachedTable;
+import dev.mayfly.catalogs.Entries;
+import dev.mayfly.catalogs.Remote;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Threads;
 import dev.mayfly.client.WholeObjects;
@@ -20,10 +25,13 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.outside.OutsideFiles;
 import dev.mayfly.tables.outside.OutsideTable;
@@ -41,15 +49,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog and its heads, for one planning of one statement. Thread-safe. */
 public final class CatalogReader implements CatalogSource {
-  /** The scheduler's side. */
-  @FunctionalInterface
-  public interface Entries {
-    CatalogListing read(CatalogRequest request) throws IOException;
-  }
 
   /** The catalog as the earlier steps of a transaction have left it. */
   public interface Overlay extends Entries {
@@ -64,6 +68,11 @@ public final class CatalogReader implements CatalogSource {
   private final StoreCatalog storage;
   private final String bucket;
   private final OutsideFiles outside;
+  private final AttachedCatalogs attached;
+
+  /** The attached tables that it has opened for changes or questions, by their UUIDs. */
+  private final Map<String, AttachedTable> targets = new ConcurrentHashMap<>();
+
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
   private volatile int level;
@@ -84,6 +93,7 @@ public final class CatalogReader implements CatalogSource {
       StoreCatalog storage,
       String bucket,
       WholeObjects objects,
+      Remote remote,
       SystemTables system,
       Parallel.Call<SignedIn> user) {
     this.user = user;
@@ -93,6 +103,7 @@ public final class CatalogReader implements CatalogSource {
     this.outside = new OutsideFiles(objects::open, objects::sizeOf, objects::list, bucket);
     this.system = system;
     outsideTables = new ConcurrentHashMap<>();
+    attached = new AttachedCatalogs(entries, remote, outside, outsideTables);
   }
 
   /** The reader of one step of a transaction, which began on a cluster of some level. */
@@ -106,11 +117,43 @@ public final class CatalogReader implements CatalogSource {
     outside = whole.outside;
     system = whole.system;
     this.outsideTables = outsideTables;
+    attached = whole.attached.keeping(outsideTables);
   }
 
   @Override
   public StoreCatalog storage() {
     return storage;
+  }
+
+  @Override
+  public AttachedCatalogs attached() {
+    return attached;
+  }
+
+  /** What plans the definitions in attached catalogs. */
+  public AttachedChanges attachedChanges() throws IOException {
+    return new AttachedChanges(attached, entries, user.run());
+  }
+
+  /**
+   * What a statement's target in an attached catalog stands for, if it exists.
+   *
+   * @param judged the request that has named it
+   */
+  public Optional<CatalogEntry> standInFor(EntryName name, CatalogRequest judged)
+      throws IOException {
+    if (name.name().isEmpty()) {
+      return attached.has(name) ? Optional.of(AttachedCatalogs.standInFor(name)) : Optional.empty();
+    }
+    Optional<AttachedTable> table = Optional.ofNullable(attached.open(name, list(judged), judged));
+    table.ifPresent(found -> targets.put(found.version().uuid(), found));
+    return table.map(AttachedTable::standIn);
+  }
+
+  /** The write that gives a table new rows. */
+  public Write commit(CatalogEntry table, List<Privilege> needed) {
+    AttachedTable target = targets.get(table.id());
+    return target == null ? Write.commit(table, needed) : target.commit(needed);
   }
 
   /** The cluster's level as of the last listing, or zero if none has told it. */
@@ -157,7 +200,10 @@ public final class CatalogReader implements CatalogSource {
     List<CatalogEntry> known = listings.get(request);
     if (known == null) {
       CatalogListing listing = entries.read(request);
-      closed.addAll(listing.closed());
+      listing.entries().stream()
+          .flatMap(entry -> entry.viewReads().stream())
+          .filter(Set.copyOf(listing.closed())::contains)
+          .forEach(closed::add);
       level = Objects.requireNonNullElse(listing.level(), level);
       sequence = Math.min(sequence, listing.sequence());
       known = listing.entries();
@@ -168,7 +214,8 @@ public final class CatalogReader implements CatalogSource {
 
   /** A table that is not stored yet. */
   public Table define(TableName name, TableDefinition definition) {
-    return Table.define(name.toString(), definition, bucket, level);
+    return Table.define(
+        name.toString(), definition, bucket, name.isAttached() ? Table.SETTINGS_LEVEL : level);
   }
 
   /** One whose head is not stored. */
@@ -186,6 +233,9 @@ public final class CatalogReader implements CatalogSource {
   }
 
   private Table open(CatalogEntry entry) throws IOException {
+    if (entry.kind() == EntryKind.ATTACHED_TABLE) {
+      return Table.sharing(versionOf(entry), bucket);
+    }
     Table own = entries instanceof Overlay overlay ? overlay.table(entry) : null;
     if (own != null) {
       return own;
@@ -199,9 +249,17 @@ public final class CatalogReader implements CatalogSource {
         .atLevel(level);
   }
 
-  /** All that this planning has been shown. */
+  private OutsideTable versionOf(CatalogEntry standIn) throws IOException {
+    return Optional.ofNullable(attached.peek(standIn.name()))
+        .orElseThrow(() -> new BadInputException(standIn.name() + " has been dropped."));
+  }
+
+  /** All that this planning has been shown, and then what stands for its attached targets. */
   public synchronized List<CatalogEntry> listed() {
-    return listings.values().stream().flatMap(List::stream).toList();
+    return Stream.concat(
+            listings.values().stream().flatMap(List::stream),
+            targets.values().stream().map(AttachedTable::standIn))
+        .toList();
   }
 
   /** An entry that this planning has read. */
@@ -297,7 +355,14 @@ public final class CatalogReader implements CatalogSource {
 
   @Override
   public Description describe(CatalogEntry entry) throws IOException {
-    if (!entry.kind().hasRows()) {
+    if (entry.kind() == EntryKind.ATTACHED_TABLE) {
+      OutsideTable table = versionOf(entry);
+      return new Description(
+          nameOf(entry),
+          Description.Column.allOf(TableColumn.allOf(table.columns())),
+          table.property("comment"),
+          null);
+    } else if (!entry.kind().hasRows()) {
       return withCurrentColumns(definition(entry)).describe(nameOf(entry));
     }
     // A listing may be of every table, so their heads are not kept.
@@ -305,12 +370,7 @@ public final class CatalogReader implements CatalogSource {
     TableDefinition table = opened.definition();
     return new Description(
         nameOf(entry),
-        table.columns().stream()
-            .map(
-                each ->
-                    new Description.Column(
-                        each.name(), each.type(), each.required(), each.comment()))
-            .toList(),
+        Description.Column.allOf(table.columns()),
         table.comment(),
         entry.kind() == EntryKind.MATERIALIZED_VIEW
             ? Objects.requireNonNull(definitionIn(opened, entry).query()).sql()

@@ -1,11 +1,14 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
+import dev.mayfly.catalogs.AttachedCatalogs;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
 /** What the tables that describe the catalog are made from. */
 public interface CatalogSource {
@@ -13,7 +16,9 @@ public interface CatalogSource {
   String EVERYONE = "public";
 
   static TableName nameOf(CatalogEntry entry) {
-    return TableName.of(entry.name().schema(), entry.name().name());
+    EntryName name = entry.name();
+    return new TableName(
+        Objects.requireNonNullElse(name.catalog(), TableName.CATALOG), name.schema(), name.name());
   }
 
   /** The entries of one request are all from one place in the log. */
@@ -22,4 +27,6 @@ public interface CatalogSource {
   Description describe(CatalogEntry entry) throws IOException;
 
   StoreCatalog storage();
+
+  AttachedCatalogs attached();
 }

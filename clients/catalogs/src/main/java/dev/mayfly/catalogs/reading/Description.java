@@ -1,9 +1,10 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.TableName;
+import dev.mayfly.tables.TableColumn;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,12 @@ public record Description(
     public static List<Column> of(Schema schema) {
       return schema.columns().stream()
           .map(column -> new Column(column.name(), column.type(), false, null))
+          .toList();
+    }
+
+    static List<Column> allOf(List<TableColumn> columns) {
+      return columns.stream()
+          .map(each -> new Column(each.name(), each.type(), each.required(), each.comment()))
           .toList();
     }
 

@@ -1,6 +1,7 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
@@ -43,10 +44,15 @@ public record StoredDefinition(
 
   /** A query as it was written, with all that its meaning depended on. */
   public record Query(
-      String sql, String dialect, @Nullable String schema, Map<String, String> parameters) {
+      String sql,
+      String dialect,
+      @Nullable String schema,
+      Map<String, String> parameters,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalog) {
     /** As in Trino, a view has the time zone of its reader. */
     public SqlSettings settings(SqlSettings reader) {
-      return new SqlSettings(schema, Dialect.valueOf(dialect), reader.timeZone(), parameters);
+      return new SqlSettings(schema, Dialect.valueOf(dialect), reader.timeZone(), parameters)
+          .inCatalog(catalog);
     }
   }
 
@@ -60,7 +66,8 @@ public record StoredDefinition(
             sql,
             settings.dialect().name(),
             settings.schema(),
-            new TreeMap<>(settings.parameters()));
+            new TreeMap<>(settings.parameters()),
+            settings.attachedCatalog());
     return new StoredDefinition(FORMAT, columnsOf(columns), comment, query, null);
   }
 

@@ -1,2 +1,2 @@
 /** The catalog as statements see it: names, stored definitions and the tables that list them. */
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;

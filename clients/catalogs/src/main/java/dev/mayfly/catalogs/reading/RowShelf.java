@@ -1,4 +1,4 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;

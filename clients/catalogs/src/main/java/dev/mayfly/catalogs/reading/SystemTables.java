@@ -1,9 +1,10 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.reading.CatalogContents.Limit;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -13,7 +14,6 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.TableReference;
-import dev.mayfly.statements.catalog.CatalogContents.Limit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables that describe the catalog. A plan scans them, until their rows are filled in. */
 public final class SystemTables {
-  /** No declaration can give this option, so it tells these scans from all others. */
-  private static final Map<String, String> MARK = Map.of("system table", "true");
+  /**
+   * No declaration can give this option, so it tells these scans from all others. Its value is
+   * their catalog.
+   */
+  private static final String MARK = "system table";
 
   private static final Set<String> COMMENT_COLUMNS = Set.of("comment", "remarks");
 
@@ -52,6 +55,7 @@ public final class SystemTables {
     this.limit = limit;
     Stream.concat(InformationSchema.TABLES.stream(), more.stream())
         .forEach(table -> tables.put(table.name().quoted(), table));
+    tables.put(InformationSchema.CATALOGS.name().quoted(), InformationSchema.CATALOGS);
   }
 
   public boolean hasShelf() {
@@ -64,7 +68,15 @@ public final class SystemTables {
   }
 
   public boolean has(TableName name) {
-    return tables.containsKey(name.quoted());
+    return tables.containsKey(keyOf(name));
+  }
+
+  /** Every catalog has an {@code information_schema}. */
+  private static String keyOf(TableName name) {
+    return (name.schema().equals(TableName.INFORMATION_SCHEMA)
+            ? TableName.of(name.schema(), name.table())
+            : name)
+        .quoted();
   }
 
   /** Whether a statement asks only about the catalog. */
@@ -84,7 +96,9 @@ public final class SystemTables {
   /** Stands for one of them in a plan. */
   public Plan scan(TableName name) {
     return new Plan.Scan(
-        name.quoted(), Objects.requireNonNull(tables.get(name.quoted())).columns(), MARK);
+        keyOf(name),
+        Objects.requireNonNull(tables.get(keyOf(name))).columns(),
+        Map.of(MARK, name.catalog()));
   }
 
   /**
@@ -120,7 +134,7 @@ public final class SystemTables {
   }
 
   private static boolean isScan(Plan step) {
-    return step instanceof Plan.Scan scan && scan.options().keySet().containsAll(MARK.keySet());
+    return step instanceof Plan.Scan scan && scan.options().containsKey(MARK);
   }
 
   private Plan rows(
@@ -130,18 +144,20 @@ public final class SystemTables {
       @Nullable List<CatalogEntry> entries,
       boolean withComments) {
     SystemTable table = Objects.requireNonNull(tables.get(scan.location()));
+    String catalog = Objects.requireNonNull(scan.options().get(MARK));
     Function<Limit, CatalogContents> holding =
         most ->
             new CatalogContents(
                 reader,
-                InformationSchema.descriptions(),
+                table.name().schema().equals(TableName.INFORMATION_SCHEMA) ? catalog : null,
                 new NameFilter(
                     table.columns(), table.schemaColumn(), table.tableColumn(), condition),
                 entries,
                 withComments,
                 most);
     try {
-      return rows(table, List.of(table.name(), condition, withComments) + "", holding, reader);
+      return rows(
+          table, List.of(catalog, table.name(), condition, withComments) + "", holding, reader);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

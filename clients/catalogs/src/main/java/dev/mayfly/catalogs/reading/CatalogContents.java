@@ -1,12 +1,16 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.catalogs.AttachedCatalogs;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogContents {
   private static final int AT_ONCE = 4 * Parallel.TRANSFERS;
+  private static final int SCHEMAS_AT_ONCE = 4;
 
   /** How much may be described before {@link RowShelf.Needed} is thrown. */
   enum Limit {
@@ -42,13 +47,17 @@ public final class CatalogContents {
   private final Map<String, Long> textBySchema = new HashMap<>();
   private long text;
   private final NameFilter filter;
-  private final List<Description> builtIn;
+
+  /** The one catalog that is asked about, or null for all. */
+  private final @Nullable String only;
+
+  private final boolean isListing;
   private @Nullable List<CatalogEntry> entries;
 
   /** Lists the catalog, unless the entries are already known. */
   CatalogContents(
       CatalogSource reader,
-      List<Description> builtIn,
+      @Nullable String only,
       NameFilter filter,
       @Nullable List<CatalogEntry> entries,
       boolean withComments,
@@ -57,17 +66,72 @@ public final class CatalogContents {
     this.withComments = withComments;
     this.reader = reader;
     this.filter = filter;
-    this.builtIn = builtIn;
+    this.only = only;
+    this.isListing = entries == null;
     this.entries = entries;
   }
 
+  /** The catalogs' names. */
+  public Stream<String> catalogs() throws IOException {
+    Stream<String> all =
+        only != null
+            ? Stream.of(only)
+            : Stream.concat(Stream.of(TableName.CATALOG), reader.attached().catalogs().stream());
+    return all.filter(name -> filter.admits(new TableName(name, "", "")));
+  }
+
   /** The schemas' names, with {@code information_schema}. */
-  public Stream<String> schemas() throws IOException {
-    return Stream.concat(
-        Stream.of(TableName.INFORMATION_SCHEMA),
+  public Stream<TableName> schemas() throws IOException {
+    List<TableName> all = new ArrayList<>();
+    for (String catalog : catalogs().toList()) {
+      all.add(new TableName(catalog, TableName.INFORMATION_SCHEMA, ""));
+      if (catalog.equals(TableName.CATALOG)) {
         reader.list(CatalogRequest.SCHEMAS).stream()
             .filter(entry -> entry.kind() == EntryKind.SCHEMA)
-            .map(entry -> entry.name().schema()));
+            .map(CatalogSource::nameOf)
+            .forEach(all::add);
+      } else {
+        unlessDown(() -> reader.attached().schemasOf(catalog))
+            .forEach(schema -> all.add(new TableName(catalog, schema, "")));
+      }
+    }
+    return all.stream();
+  }
+
+  /** An attached catalog that is down must not fail a question about all catalogs. */
+  private <T> List<T> unlessDown(Parallel.Call<List<T>> listing) throws IOException {
+    try {
+      return listing.run();
+    } catch (BadInputException e) {
+      if (only != null) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private List<CatalogEntry> entriesOf(String catalog) throws IOException {
+    if (catalog.equals(TableName.CATALOG)) {
+      return reader.list(
+          filter.schema().map(CatalogRequest::inSchema).orElse(CatalogRequest.EVERYTHING));
+    }
+    AttachedCatalogs attached = reader.attached();
+    List<String> schemas =
+        filter.schema().isPresent()
+            ? filter.schema().stream().toList()
+            : attached.schemasOf(catalog);
+    return Parallel.map(
+            schemas.stream()
+                .filter(
+                    schema ->
+                        !schema.equals(TableName.INFORMATION_SCHEMA)
+                            && filter.admits(new TableName(catalog, schema, "")))
+                .toList(),
+            SCHEMAS_AT_ONCE,
+            schema -> attached.tablesOf(EntryName.attached(catalog, schema, "")))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** The roles' names. Any other grantee is a user, or everyone. */
@@ -80,7 +144,11 @@ public final class CatalogContents {
   /** The stored tables, views and external tables. */
   public Stream<CatalogEntry> relations() throws IOException {
     if (entries == null) {
-      entries = reader.list(filter.request());
+      List<CatalogEntry> all = new ArrayList<>();
+      for (String catalog : catalogs().toList()) {
+        all.addAll(unlessDown(() -> entriesOf(catalog)));
+      }
+      entries = all;
     }
     return entries.stream()
         .filter(entry -> entry.kind() != EntryKind.SCHEMA && entry.kind() != EntryKind.ROLE)
@@ -88,8 +156,10 @@ public final class CatalogContents {
   }
 
   /** The tables of {@code information_schema} itself. */
-  public Stream<Description> builtIn() {
-    return builtIn.stream().filter(table -> filter.admits(table.name()));
+  public Stream<Description> builtIn() throws IOException {
+    return catalogs()
+        .flatMap(InformationSchema::descriptions)
+        .filter(table -> filter.admits(table.name()));
   }
 
   /** Reads one object for each entry, as the stream is used. */
@@ -112,13 +182,25 @@ public final class CatalogContents {
   }
 
   private Description describe(CatalogEntry entry, boolean withQuery) throws IOException {
-    Description stored = reader.describe(entry);
+    Description stored = stored(entry);
     Description whole = withQuery ? stored : stored.withoutQuery();
     Description wanted = withComments ? whole : whole.withoutComments();
     count(
         entry.name().schema(),
         limit == Limit.ONE_ANSWER ? wanted.mostBytes() : wanted.lengthOfComments());
     return wanted;
+  }
+
+  /** Nor must one of its tables that can't be read fail a listing of every table's columns. */
+  private Description stored(CatalogEntry entry) throws IOException {
+    try {
+      return reader.describe(entry);
+    } catch (BadInputException e) {
+      if (!isListing || entry.kind() != EntryKind.ATTACHED_TABLE) {
+        throw e;
+      }
+      return new Description(CatalogSource.nameOf(entry), List.of(), null, null);
+    }
   }
 
   private synchronized void count(String schema, long length) {

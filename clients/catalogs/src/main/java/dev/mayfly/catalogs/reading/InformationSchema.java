@@ -1,6 +1,5 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.catalogs.reading;
 
-import static dev.mayfly.sql.script.TableName.CATALOG;
 import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.api.data.Row;
@@ -25,7 +24,8 @@ final class InformationSchema {
           table(
               "schemata",
               "catalog_name VARCHAR, schema_name VARCHAR",
-              catalog -> catalog.schemas().map(schema -> Row.of(CATALOG, schema))),
+              catalog ->
+                  catalog.schemas().map(schema -> Row.of(schema.catalog(), schema.schema()))),
           table("tables", NAME + "table_type VARCHAR", InformationSchema::tables),
           table("views", NAME + "view_definition VARCHAR", InformationSchema::views),
           table(
@@ -40,6 +40,15 @@ final class InformationSchema {
                   + NAME
                   + "privilege_type VARCHAR, is_grantable VARCHAR, with_hierarchy VARCHAR",
               InformationSchema::privileges));
+
+  /** What SHOW CATALOGS reads. */
+  static final SystemTable CATALOGS =
+      new SystemTable(
+          new TableName("system", "metadata", "catalogs"),
+          Schema.parse("catalog_name VARCHAR"),
+          "",
+          "",
+          catalog -> catalog.catalogs().map(Row::of));
 
   private InformationSchema() {}
 
@@ -71,7 +80,7 @@ final class InformationSchema {
   }
 
   private static Row row(TableName name, @Nullable String value) {
-    return Row.of(CATALOG, name.schema(), name.table(), value);
+    return Row.of(name.catalog(), name.schema(), name.table(), value);
   }
 
   private static Stream<Row> columns(Description table) {
@@ -81,7 +90,7 @@ final class InformationSchema {
             at -> {
               Description.Column column = table.columns().get(at);
               return Row.of(
-                  CATALOG,
+                  name.catalog(),
                   name.schema(),
                   name.table(),
                   column.name(),
@@ -108,7 +117,7 @@ final class InformationSchema {
                     null,
                     grant.grantee(),
                     roles.contains(grant.grantee()) ? "ROLE" : "USER",
-                    CATALOG,
+                    CatalogSource.nameOf(entry).catalog(),
                     entry.name().schema(),
                     entry.name().name(),
                     grant.privilege().name(),
@@ -116,11 +125,15 @@ final class InformationSchema {
                     null));
   }
 
-  static List<Description> descriptions() {
+  /** Those of one catalog. */
+  static Stream<Description> descriptions(String catalog) {
     return TABLES.stream()
         .map(
             table ->
-                new Description(table.name(), Description.Column.of(table.columns()), null, null))
-        .toList();
+                new Description(
+                    new TableName(catalog, table.name().schema(), table.name().table()),
+                    Description.Column.of(table.columns()),
+                    null,
+                    null));
   }
 }
