@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.DoubleStream;
 
 /** What one run came to, by name and in the order of printing. All of it is modelled. */
 public record Figures(SequencedMap<String, Double> byName) {
@@ -19,12 +20,18 @@ public record Figures(SequencedMap<String, Double> byName) {
 
   /** The value that this share of the runs stay within, of those that have the figure. */
   public static double percentile(List<Figures> runs, String name, double share) {
-    return percentile(
-        runs.stream()
-            .filter(each -> each.byName.containsKey(name))
-            .mapToDouble(each -> each.get(name))
-            .toArray(),
-        share);
+    return percentile(valuesOf(runs, name).toArray(), share);
+  }
+
+  /** Of the runs that have the figure. */
+  public static double mean(List<Figures> runs, String name) {
+    return valuesOf(runs, name).average().orElseThrow();
+  }
+
+  private static DoubleStream valuesOf(List<Figures> runs, String name) {
+    return runs.stream()
+        .filter(each -> each.byName.containsKey(name))
+        .mapToDouble(each -> each.get(name));
   }
 
   static double percentile(double[] values, double share) {

@@ -61,17 +61,18 @@ public final class FleetModelMain implements Callable<Integer> {
         "Modelled, over %d seeds. The limit is %.1f s. Phases are in seconds from the submit.%n%n",
         seeds,
         scenario.limitSeconds());
-    System.out.println("| Modelled | Least | Median | p95 | Most |\n|---|---|---|---|---|");
+    System.out.println("| Modelled | Least | Median | Mean | p95 | Most |\n|---|---|---|---|---|---|");
     Figures fullest =
         runs.stream().max(Comparator.comparingInt(each -> each.byName().size())).orElseThrow();
     for (String name : fullest.byName().keySet()) {
       System.out.printf(
-          "| %s | %s | %s | %s | %s |%n",
+          "| %s | %s | %s | %s | %s | %s |%n",
           name,
-          cell(runs, name, 0),
-          cell(runs, name, 0.5),
-          cell(runs, name, 0.95),
-          cell(runs, name, 1));
+          cell(name, Figures.percentile(runs, name, 0)),
+          cell(name, Figures.percentile(runs, name, 0.5)),
+          cell(name, Figures.mean(runs, name)),
+          cell(name, Figures.percentile(runs, name, 0.95)),
+          cell(name, Figures.percentile(runs, name, 1)));
     }
     Figures slowest =
         runs.stream()
@@ -98,8 +99,7 @@ public final class FleetModelMain implements Callable<Integer> {
     }
   }
 
-  private static String cell(List<Figures> runs, String name, double share) {
-    double value = Figures.percentile(runs, name, share);
+  private static String cell(String name, double value) {
     int decimals = name.equals(Figures.DOLLARS) ? 2 : value == Math.rint(value) ? 0 : 1;
     return String.format(Locale.ROOT, "%." + decimals + "f", value);
   }

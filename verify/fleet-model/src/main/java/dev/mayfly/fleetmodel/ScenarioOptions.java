@@ -60,7 +60,7 @@ public final class ScenarioOptions {
   @Option(names = "--cloud", description = "A core for each worker and S3, in place of the rig.")
   private boolean cloud;
 
-  @Option(names = "--s3", description = "The rig's hosts, with S3 in place of its MinIO.")
+  @Option(names = "--s3", description = "The rig's hosts, with S3 in place of its store.")
   private boolean s3;
 
   @Option(names = "--store-times", description = "Makes the store so many times as fast.")
@@ -80,8 +80,8 @@ public final class ScenarioOptions {
 
   @Option(
       names = "--planning-seconds",
-      description = "From the launch to the reservation. Default: 4.7, as 0.6.0 took on the rig.")
-  private double planningSeconds = 4.7;
+      description = "From the launch to the reservation. Default: 2.2, as it took on the rig.")
+  private double planningSeconds = 2.2;
 
   @Option(names = "--faults", description = "Percent of the invocations. Default: 5.")
   private double faults = 5;

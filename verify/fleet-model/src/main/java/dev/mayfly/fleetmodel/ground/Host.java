@@ -1,19 +1,27 @@
 package dev.mayfly.fleetmodel.ground;
 
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** A machine whose cores its workers share. */
 public final class Host {
-  /** Of 8, after the agent and the kernel. */
-  private static final double CORES = 7.7;
+  /** Of 8, after the agent, the kernel and what the median host loses to other tenants. */
+  private static final double CORES = 7.3;
 
-  /** Hosts lost up to half of their time to other tenants, and 5% at the median. */
-  private static final double MEAN_STOLEN = 0.07;
+  /** Of the logarithm of a host's own speed. */
+  private static final double SPREAD_OF_SPEEDS = 0.08;
 
-  private static final double MOST_STOLEN = 0.5;
+  /**
+   * Other tenants slow the median host by this part. The same task took half as long again on one
+   * host in ten, and three times as long on the worst of 220.
+   */
+  private static final double USUAL_CROWDING = 0.06;
 
-  /** Hosts parsed 204 to 407 MB in a CPU-second. */
-  private static final double SPREAD_OF_SPEEDS = 0.12;
+  private static final double SPREAD_OF_CROWDING = 1.3;
+  private static final double MOST_CROWDING = 3;
+
+  /** They come and go, so that little is left of what was known this long ago. */
+  private static final double CROWDING_LASTS_SECONDS = 120;
 
   /** Threads queued for a core for 55% of the time on hosts that were 72% busy. */
   private static final double QUEUED_PER_LOAD = 0.75;
@@ -25,17 +33,37 @@ public final class Host {
   /** In seconds of one core. */
   public final FairShare cores;
 
-  /** How much longer than on the median host any computing takes. */
-  public final double slowness;
+  private final RandomGenerator random;
+  private final double ownSlowness;
+
+  /** In standard deviations. */
+  private double crowding;
+
+  private double slowness;
 
   /** A host that is not {@code shared} has all the cores that its workers may use. */
   public Host(String name, boolean shared, RandomGenerator random) {
     this.name = name;
-    slowness = Math.exp(SPREAD_OF_SPEEDS * random.nextGaussian());
-    double stolen = Math.min(MOST_STOLEN, MEAN_STOLEN * random.nextExponential());
-    cores =
-        new FairShare(
-            shared ? CORES * (1 - stolen) * Ground.ROUND_SECONDS : Double.POSITIVE_INFINITY);
+    // With draws of its own, a seed has the same slow hosts under every policy.
+    this.random = new SplittableRandom(random.nextLong());
+    ownSlowness = Math.exp(SPREAD_OF_SPEEDS * random.nextGaussian());
+    crowding = random.nextGaussian();
+    cores = new FairShare(shared ? CORES * Ground.ROUND_SECONDS : Double.POSITIVE_INFINITY);
+    drift();
+  }
+
+  /** Lets its other tenants change for one round. */
+  public void drift() {
+    double kept = Math.exp(-Ground.ROUND_SECONDS / CROWDING_LASTS_SECONDS);
+    crowding = kept * crowding + Math.sqrt(1 - kept * kept) * random.nextGaussian();
+    double added =
+        Math.min(MOST_CROWDING, USUAL_CROWDING * Math.exp(SPREAD_OF_CROWDING * crowding));
+    slowness = ownSlowness * (1 + added) / (1 + USUAL_CROWDING);
+  }
+
+  /** How much longer than on the median host any computing takes now. */
+  public double slowness() {
+    return slowness;
   }
 
   /** The part of a core that one thread can get, since it queues behind others that wake. */

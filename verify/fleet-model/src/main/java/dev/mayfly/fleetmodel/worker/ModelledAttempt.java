@@ -105,6 +105,10 @@ final class ModelledAttempt {
             : new Inflow(site, sandbox, work, end - firstPosition);
     fetchedAtMs = site.nowMs() + (isOpen ? 0 : site.store().readLatencyMs());
     owed = sandbox.load(work.code());
+    if (grant.hasCommitAhead()) {
+      // Another thread loads it, beside this task.
+      sandbox.load(Work.Code.COMMIT);
+    }
   }
 
   void save(Action.Save save) {
@@ -173,7 +177,7 @@ final class ModelledAttempt {
     wantedSeconds = Math.min(most, owed) + Math.min(appetite, ready) * secondsPerByte();
     double relaying = inflow.isInput() ? coming * site.ground().relayNanosPerByte() * 1e-9 : 0;
     wantedCores =
-        (wantedSeconds + relaying + Ground.ROUND_SECONDS * IDLING_CORES) * sandbox.host.slowness;
+        (wantedSeconds + relaying + Ground.ROUND_SECONDS * IDLING_CORES) * sandbox.host.slowness();
     sandbox.host.cores.ask(wantedCores);
     if (!unsent.isEmpty()) {
       unsent.element().upload().ask();
@@ -216,7 +220,7 @@ final class ModelledAttempt {
     // A task's last groups are packed in steps, and those of a snapshot in one call.
     boolean packsInSteps = packing != null && packing.sequel() == Saved.Sequel.FINISHES;
     progress += Math.ceil(STEPS_PER_SECOND * (stepped + (packsInSteps ? paid : 0)));
-    double ran = (paid + stepped) * sandbox.host.slowness;
+    double ran = (paid + stepped) * sandbox.host.slowness();
     usedSeconds += ran;
     if (ran > 0) {
       starvedSeconds +=

@@ -152,6 +152,7 @@ public final class Platform {
   /** Lets one round pass. */
   public void round() {
     workers.removeIf(worker -> !worker.isAlive());
+    hosts.forEach(Host::drift);
     workers.forEach(ModelledWorker::ask);
     hosts.forEach(host -> host.cores.settle());
     site.store().settle();

@@ -68,7 +68,7 @@ final class Sandbox {
     return Ground.ROUND_SECONDS
         * Math.min(host.mostOfACore(), memoryMb / MB_PER_CORE)
         * health
-        / host.slowness;
+        / host.slowness();
   }
 
   /** What it must compute before this code runs. */
@@ -99,7 +99,7 @@ final class Sandbox {
     double inARound =
         Math.min(
             secondsInARound(),
-            Ground.ROUND_SECONDS * host.cores.partOf(Ground.ROUND_SECONDS) / host.slowness);
+            Ground.ROUND_SECONDS * host.cores.partOf(Ground.ROUND_SECONDS) / host.slowness());
     return (long) (Ground.ROUND_MS * seconds * random.nextDouble(0.5, 1.5) / inARound);
   }
 }
