@@ -61,7 +61,8 @@ public final class FleetModelMain implements Callable<Integer> {
         "Modelled, over %d seeds. The limit is %.1f s. Phases are in seconds from the submit.%n%n",
         seeds,
         scenario.limitSeconds());
-    System.out.println("| Modelled | Least | Median | Mean | p95 | Most |\n|---|---|---|---|---|---|");
+    System.out.println(
+        "| Modelled | Least | Median | Mean | p95 | Most |\n|---|---|---|---|---|---|");
     Figures fullest =
         runs.stream().max(Comparator.comparingInt(each -> each.byName().size())).orElseThrow();
     for (String name : fullest.byName().keySet()) {

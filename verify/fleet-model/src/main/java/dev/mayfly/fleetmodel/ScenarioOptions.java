@@ -91,8 +91,8 @@ public final class ScenarioOptions {
       split = ",",
       paramLabel = "HARM@MOMENT",
       description =
-          "leader, hosts, store or blips; or kill, freeze, crawl, stall or hang, which strike one"
-              + " worker. The moments are start, early, half and end, of the scan; writing, its"
+          "leader, hosts, half, store or blips; or kill, freeze, crawl, stall or hang, which strike"
+              + " one worker. The moments are start, early, half and end, of the scan; writing, its"
               + " last segment; and result.")
   private List<String> troubles = new ArrayList<>();
 

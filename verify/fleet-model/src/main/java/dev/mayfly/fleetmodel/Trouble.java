@@ -31,6 +31,8 @@ public record Trouble(Harm harm, Moment moment) {
     STORE,
     /** One worker in five is silent for one to three seconds. */
     BLIPS,
+    /** Every second worker is killed. */
+    HALF,
     /** One worker is killed. */
     KILL,
     /** One worker is frozen. */
@@ -89,6 +91,7 @@ public record Trouble(Harm harm, Moment moment) {
           exposed.stream()
               .filter(_ -> random.nextInt(5) == 0)
               .forEach(each -> each.cutOff(random.nextLong(1000, 3000), true));
+      case HALF -> exposed.stream().filter(_ -> random.nextBoolean()).forEach(ModelledWorker::kill);
       case KILL -> toOne.accept(ModelledWorker::kill);
       case FREEZE -> toOne.accept(each -> each.freeze(OUTAGE_MS));
       case CRAWL -> toOne.accept(each -> each.slowTo(0.1));

@@ -124,6 +124,18 @@ class MergeTest {
   }
 
   @Test
+  void aTaskThatLostItsWorkerGoesBeforeTheMergesThatWait() {
+    scan(WIDTH, true);
+    allCommit(Commit.Kind.PERIODIC, 20 * MB);
+    rig.passSeconds(1);
+    assertThat(rig.status(job).stages().get(1).tasks()).isPositive();
+
+    scanners.getLast().die();
+
+    assertThat(rig.dial().grant.getLease().getStage()).isZero();
+  }
+
+  @Test
   void aMergeIsNotPacedToSaveOnItsWay() {
     startAMerge();
 

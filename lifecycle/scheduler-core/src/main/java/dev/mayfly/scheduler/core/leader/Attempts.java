@@ -279,6 +279,9 @@ final class Attempts {
       budgets.ended(attempt, end.ending());
       decision.attemptEnded(attempt, end.ending());
     }
+    if (!proxy.hasReleased(lease.token()) && lease.task().runnable()) {
+      placement.lost(lease.task());
+    }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
       queue.finished(lease.task().job());

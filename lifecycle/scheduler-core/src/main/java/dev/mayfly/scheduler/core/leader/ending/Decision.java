@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Merges;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
@@ -35,6 +36,7 @@ public final class Decision {
   private final WriteAdmission writes;
   private final Set<Action> allowed;
   private final Referee referee;
+  private final SlowHosts slowHosts;
   private final Estimator splits;
   private final Estimator merging;
   private final List<Estimator> estimators;
@@ -44,7 +46,7 @@ public final class Decision {
   /** Stages with a task that has come back, and is about to be granted again. */
   private final Set<Stage> returned = new LinkedHashSet<>();
 
-  /** Stages whose last task has just finished, so that their readers wait for merges. */
+  /** Stages whose readers wait only for merges, and whose last task or a merge has just ended. */
   private final Set<Stage> scanned = new LinkedHashSet<>();
 
   /** {@code timeToLossMs} gives the mean working time between a stage's lost workers. */
@@ -62,7 +64,8 @@ public final class Decision {
     this.allowed = allowed;
     recalls = new Recalls(context, executors);
     referee = new Referee(context, executors, recalls);
-    splits = new Splits(context, placement, writes);
+    slowHosts = new SlowHosts(placement);
+    splits = new Splits(context, placement, writes, slowHosts);
     merging = new Merging(context, recalls, placement.reads);
     estimators =
         List.of(
@@ -106,6 +109,7 @@ public final class Decision {
     for (Forecast stage : forecast(job, running, spare).stages()) {
       stage.watch.reviewedAtMs = context.nowMs();
       referee.review(stage);
+      slowHosts.review(stage);
       decide(stage, estimators);
     }
   }
@@ -230,8 +234,12 @@ public final class Decision {
     if (ending == Ending.FINISHED) {
       watch.pace.finished(attempt, context.nowMs());
       watch.bets.settle(task);
-      if (stage.merges() != null && stage.finishedCount() == stage.taskCount()) {
-        scanned.add(stage);
+      Merge merge = task.merge();
+      Stage source = merge == null ? stage : stage.job().stages().get(stage.index() - 1);
+      if (source.merges() != null
+          && source.finishedCount() == source.taskCount()
+          && (merge == null || merge.tasks().stream().allMatch(Task::finished))) {
+        scanned.add(source);
       }
     } else if (task.merge() != null) {
       watch.restarted.add(task);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param waited for how long the stage has had only merges to wait for
  */
 record MergeTimes(Batches batches, double taskRate, double waited, long nowMs) {
-  /** To grant a merge's task, to get its first bytes, and to commit it. */
-  static final double START_SECONDS = 0.4;
+  /** To grant a merge's task, to get its first bytes and to commit it, for its slowest part. */
+  static final double START_SECONDS = 0.7;
 
   /** Until then, a task's pace says little. */
   private static final double WARM_SECONDS = 2;

@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
  * beyond the even finish, into pieces that wait for the slots that end early. A running task is cut
  * by its own next checkpoint, and goes on.
  */
-record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
+record Splits(
+    LeaderContext context, Placement placement, WriteAdmission writes, SlowHosts slowHosts)
     implements Estimator {
   /** A shorter piece would not repay its start. */
   static final double SHORTEST_PIECE_SECONDS = 1.5;
@@ -25,8 +26,17 @@ record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
   /** Speeds are not known better than to this part, so a task that is less late is left alone. */
   private static final double MARGIN = 0.15;
 
+  /** A task must not have passed its cut when it hears of it. */
+  private static final double LEAST_KEPT_SECONDS = 0.3;
+
   /** A task that would take longer than {@code late} keeps {@code kept}, and the rest is cut. */
-  private record Lengths(double piece, double kept, double late) {}
+  private record Lengths(double piece, double kept, double late) {
+    /** The same for a task that is to have read its input in so many seconds. */
+    Lengths endingBy(double seconds) {
+      double shorter = Math.max(LEAST_KEPT_SECONDS, seconds);
+      return new Lengths(piece, shorter, shorter + late - kept);
+    }
+  }
 
   @Override
   public void offer(Forecast stage, Consumer<Option> options) {
@@ -52,7 +62,9 @@ record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
     }
     for (LiveAttempt attempt : stage.inView) {
       double seconds = stage.secondsLeft(attempt);
-      if (seconds > lengths.late() && canCut(attempt)) {
+      double lead = slowHosts.leadOf(attempt);
+      Lengths own = lead > 0 ? lengths.endingBy(stage.even - lead) : lengths;
+      if (seconds > own.late() && canCut(attempt)) {
         Task task = attempt.lease.task();
         // It has gone on since its last heartbeat.
         long at = task.end() - (long) (seconds * attempt.headway.speed() / task.weightOf(1));
@@ -60,7 +72,7 @@ record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
             task,
             Math.max(at, attempt.headway.position()),
             seconds,
-            lengths,
+            own,
             options,
             attempt.holder::requestCheckpoint);
       }

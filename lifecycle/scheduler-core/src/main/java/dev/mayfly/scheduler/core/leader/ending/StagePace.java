@@ -3,11 +3,13 @@ package dev.mayfly.scheduler.core.leader.ending;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.RecentEffort;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 
 /** What is usual for the attempts of one stage, to judge each of them by. */
@@ -20,6 +22,8 @@ final class StagePace {
 
   /** Bounds the usual lag, or an attempt with no peers could stand still for ever. */
   private static final long LAG_FOR_EACH_SLOT_MS = 2000;
+
+  private static final int FEWEST_TO_COMPARE = 4;
 
   private record Sample(
       Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs, boolean fetching) {
@@ -39,6 +43,8 @@ final class StagePace {
   private long lagMs;
   private long silenceMs;
   private long overheadMs;
+  private double recentProgressPerMs;
+  private double recentCoresForProgress;
 
   StagePace(int slots) {
     this.slots = slots;
@@ -66,6 +72,7 @@ final class StagePace {
                 all.stream().mapToDouble(each -> each.pace().progress()).filter(each -> each > 0),
                 0.5));
     lagMs = usualLagOf(all);
+    learnEffort(running);
     // Silence is never the task's doing, so it takes a few workers to make it usual.
     silenceMs =
         (long)
@@ -76,6 +83,34 @@ final class StagePace {
                 USUAL);
     overheadMs =
         (long) quantile(all.stream().mapToDouble(each -> (double) each.overheadMs()), USUAL);
+  }
+
+  /** The last few of a stage are its slowest, so they don't replace what more have shown. */
+  private void learnEffort(List<LiveAttempt> running) {
+    List<RecentEffort> efforts =
+        running.stream().map(each -> each.effort).filter(each -> each.progressPerMs() > 0).toList();
+    if (efforts.size() >= Math.max(FEWEST_TO_COMPARE, Math.min(slots, Roster.SAMPLE) / 4)) {
+      recentProgressPerMs =
+          quantile(efforts.stream().mapToDouble(RecentEffort::progressPerMs), 0.5);
+      recentCoresForProgress =
+          quantile(efforts.stream().mapToDouble(each -> each.cores() / each.progressPerMs()), 0.5);
+    }
+  }
+
+  /**
+   * How many times as long as is usual an attempt has lately taken, if that is known. Where links
+   * set the pace, only its processor's time shows that it would be slow to compute.
+   */
+  OptionalDouble slownessOf(RecentEffort effort) {
+    if (effort.progressPerMs() <= 0 || recentProgressPerMs <= 0) {
+      return OptionalDouble.empty();
+    }
+    double byClock = recentProgressPerMs / effort.progressPerMs();
+    double byCores =
+        recentCoresForProgress > 0
+            ? effort.cores() / effort.progressPerMs() / recentCoresForProgress
+            : 0;
+    return OptionalDouble.of(Math.max(byClock, byCores));
   }
 
   /**

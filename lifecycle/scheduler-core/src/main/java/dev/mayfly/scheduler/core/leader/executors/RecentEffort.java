@@ -11,7 +11,7 @@ public final class RecentEffort {
   /** Longer than a checkpoint's pause and the catching up after it. */
   private static final long WINDOW_MS = 6000;
 
-  private record Sample(long atMs, long processorMs, long position) {}
+  private record Sample(long atMs, long processorMs, long position, long progress) {}
 
   private final long startedAtMs;
   private @Nullable Sample opening;
@@ -20,13 +20,17 @@ public final class RecentEffort {
   private double busy = Double.NaN;
   private double cores;
   private long positionsPerSecond;
+  private double progressPerMs;
+  private boolean isNew;
 
   RecentEffort(long startedAtMs) {
     this.startedAtMs = startedAtMs;
   }
 
   void observe(Heartbeat heartbeat, long nowMs) {
-    Sample now = new Sample(nowMs, heartbeat.getProcessorMs(), heartbeat.getPosition());
+    Sample now =
+        new Sample(
+            nowMs, heartbeat.getProcessorMs(), heartbeat.getPosition(), heartbeat.getProgress());
     if (first == null) {
       first = now;
       starvedAtFirstMs = heartbeat.getStarvedMs();
@@ -42,7 +46,9 @@ public final class RecentEffort {
       cores = (double) (now.processorMs() - opening.processorMs()) / (double) elapsedMs;
       positionsPerSecond =
           (long) (1000.0 * (double) (now.position() - opening.position()) / (double) elapsedMs);
+      progressPerMs = (double) (now.progress() - opening.progress()) / (double) elapsedMs;
       opening = now;
+      isNew = true;
     }
   }
 
@@ -54,6 +60,18 @@ public final class RecentEffort {
   /** The part of its life in which it had a core or waited for one. At first it is NaN. */
   public double busy() {
     return busy;
+  }
+
+  /** Whether its rates have changed since this last returned true. */
+  public boolean takeNews() {
+    boolean was = isNew;
+    isNew = false;
+    return was;
+  }
+
+  /** Its steps and bytes. Zero until it has been watched for long enough. */
+  public double progressPerMs() {
+    return progressPerMs;
   }
 
   public long positionsPerSecond() {

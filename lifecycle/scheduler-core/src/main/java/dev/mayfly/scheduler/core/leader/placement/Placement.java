@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,19 +37,17 @@ public final class Placement {
   /** The same for a narrow stage. The newest finished last, so they crowd the slowest hosts. */
   private static final int WIDE_HOST_SEARCH = 512;
 
-  // Each outweighs any number of busy workers on a host.
-  private static final long SUSPECT = 1L << 32;
-  private static final long SILENT = 2 * SUSPECT;
+  /** Each busy worker is taken to slow its host's others by this part. */
+  private static final double CROWDING = 0.1;
 
-  /** A worker waits this many idle timeouts for a stage that has been planned from measures. */
-  private static final int TIMEOUTS_FOR_A_PLANNED_STAGE = 15;
-
-  /** A worker waits this many idle timeouts for its job's next stage. */
-  private static final int TIMEOUTS_BETWEEN_STAGES = 5;
+  // Each outweighs any slowness and any number of busy workers on a host.
+  private static final double SUSPECT = 1e6;
+  private static final double SILENT = 2 * SUSPECT;
 
   public final ReadBudget reads;
   public final FleetMix mix;
   public final Committers committers;
+  public final HostSpeeds speeds;
 
   private final LeaderContext context;
   private final FairQueue queue;
@@ -72,6 +70,9 @@ public final class Placement {
   /** Tasks that a record in the log's queue is about. */
   private final Set<Task> pending = new HashSet<>();
 
+  /** Tasks that have lost their worker and their unsaved work, until they are granted again. */
+  private final Set<Task> lost = new HashSet<>();
+
   /** The leases for which a backup waits in the queue. */
   private final Set<Lease> toBackUp = new HashSet<>();
 
@@ -89,6 +90,7 @@ public final class Placement {
     this.stages = stages;
     this.hosts = hosts;
     reads = new ReadBudget(context);
+    speeds = new HostSpeeds(context);
     mix = new FleetMix(queue);
     committers = new Committers(context, hasTurnToCommit);
   }
@@ -143,6 +145,11 @@ public final class Placement {
                 .isEmpty());
   }
 
+  /** Keeps the lease's job off its host for a moment. */
+  public void avoid(Lease lease) {
+    hosts.avoid(lease);
+  }
+
   /** Keeps a task from being granted until {@link #settle}. False if it already is kept. */
   public boolean hold(Task task) {
     return pending.add(task);
@@ -156,8 +163,13 @@ public final class Placement {
 
   public void requeue(Task task) {
     if (!pending.contains(task) && stages.placeable(task)) {
-      queue.add(task, true);
+      queue.add(task, true, lost.contains(task));
     }
+  }
+
+  /** Has a task go first when it is next queued, since it has fallen behind its stage. */
+  public void lost(Task task) {
+    lost.add(task);
   }
 
   /** Queues a backup of a lease, and returns whether it did. */
@@ -287,6 +299,7 @@ public final class Placement {
     if (task.equals(hinted)) {
       context.count(Metric.HINTS, "granted");
     }
+    lost.remove(task);
     executor.launch(task);
     update(executor);
     context.emit(
@@ -302,25 +315,27 @@ public final class Placement {
     return holder == null ? hosts.lastFailedOn(task) : holder.host();
   }
 
-  /** Workers on one host share its network, so a narrow stage is spread over the hosts. */
+  /** Workers on one host share its network, so a narrow stage is spread over the quicker hosts. */
   private Optional<Executor> executorFor(Task task, SequencedSet<Executor> candidates) {
     String suspect = suspectFor(task);
     // An idle worker may be frozen or cut off too, and would then cost its task a backup.
-    ToLongFunction<Executor> drawback =
+    ToDoubleFunction<Executor> drawback =
         each ->
             (each.silenceMs() > 0 ? SILENT : 0)
                 + (each.host().equals(suspect) ? SUSPECT : 0)
-                + busy.getOrDefault(each.host(), Set.of()).size();
+                + speeds.slowness(each.host())
+                    * (1 + CROWDING * busy.getOrDefault(each.host(), Set.of()).size());
     boolean narrow = task.merge() != null || task.stage().taskCount() <= WIDE_HOST_SEARCH;
     Iterator<Executor> newestFirst = candidates.reversed().iterator();
+    double unbeatable = speeds.differ() ? 0 : 1;
     Executor best = null;
-    long least = Long.MAX_VALUE;
+    double least = Double.MAX_VALUE;
     for (int left = narrow ? WIDE_HOST_SEARCH : HOST_SEARCH;
-        left > 0 && least > 0 && newestFirst.hasNext(); ) {
+        left > 0 && least > unbeatable && newestFirst.hasNext(); ) {
       Executor each = newestFirst.next();
       if (hosts.suits(each.host(), task.job())) {
         left--;
-        long own = drawback.applyAsLong(each);
+        double own = drawback.applyAsDouble(each);
         if (own < least) {
           best = each;
           least = own;
@@ -362,37 +377,22 @@ public final class Placement {
   }
 
   /**
-   * Returns the executors that have been idle for too long, beyond those to be kept in reserve.
-   * Those that are {@code wantedSoon} may idle for longer, since a new worker would start late and
-   * run slowly, and longer still those for which tasks are {@code planned}. One whose last commit
-   * is not yet durable stays: it may have to repeat it to the next leader.
+   * Returns the idle executors that nothing needs, beyond those to be kept in reserve. One whose
+   * last commit is not yet durable stays: it may have to repeat it to the next leader.
    */
   public List<Executor> surplus(int reserve, int wantedSoon, int planned) {
     List.copyOf(parked).forEach(this::update);
-    long timeoutMs = context.settings.idleTimeout().toMillis();
-    long overdue =
-        Math.max(
-            Math.min(idleFor(TIMEOUTS_BETWEEN_STAGES * timeoutMs), idle.size() - planned),
-            idleFor(TIMEOUTS_FOR_A_PLANNED_STAGE * timeoutMs));
-    long spare =
-        Math.min(idle.size() - reserve - standby, Math.max(overdue, idle.size() - wantedSoon));
-    Set<Executor> awaited = spare > 0 ? committers.awaited() : Set.of();
-    Stream<Executor> unneeded =
-        idle.idleBy(context.nowMs() - timeoutMs)
-            .filter(executor -> !awaited.contains(executor))
-            .limit(Math.max(0, spare));
     return Stream.concat(
-            unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
+            new Surplus(context, idle, speeds, committers)
+                .of(reserve + standby, wantedSoon, planned),
+            queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
         .filter(executor -> !executor.engaged())
         .toList();
   }
 
-  private long idleFor(long millis) {
-    return idle.idleBy(context.nowMs() - millis).count();
-  }
-
   public void jobEnded(Job job) {
     pending.removeIf(task -> task.job().equals(job));
+    lost.removeIf(task -> task.job().equals(job));
     committers.jobEnded(job);
   }
 }

@@ -245,12 +245,17 @@ public final class FairQueue {
   }
 
   public void add(Task task, boolean retry) {
+    add(task, retry, false);
+  }
+
+  /** A task that is {@code lost} has had its unsaved work taken from it. */
+  public void add(Task task, boolean retry, boolean lost) {
     JobQueue queue = jobs.get(task.job());
     if (queue != null) {
       add(
           queue,
           new JobQueue.Waiting(
-              task, task.lease() != null, retry, task.weightLeft(), context.wallMs()));
+              task, task.lease() != null, lost, retry, task.weightLeft(), context.wallMs()));
     }
   }
 

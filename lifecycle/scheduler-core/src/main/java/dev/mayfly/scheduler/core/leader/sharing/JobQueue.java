@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobQueue {
   /** A task in the queue. The sort keys are copied, since a task changes. */
   public record Waiting(
-      Task task, boolean backup, boolean retry, double weight, long sinceWallMs) {}
+      Task task, boolean backup, boolean lost, boolean retry, double weight, long sinceWallMs) {}
 
   public final Job job;
   public final FairQueue.Analyst analyst;

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** The tasks of one job that wait for one class of worker, in the order in which they go. */
 final class TaskQueue {
   /**
-   * Backups and merges go first, since a peer may have yielded for one. Then come interrupted
-   * tasks, so that a hand-off is short and a doomed job fails early. Then the largest go first, so
-   * that a stage ends on its smallest.
+   * Backups go first, and then tasks that have lost their work, which are the furthest behind. Then
+   * come merges, since a peer may have yielded for one, and other interrupted tasks, so that a
+   * hand-off is short and a doomed job fails early. Then the largest go first, so that a stage ends
+   * on its smallest.
    */
   private static final Comparator<Waiting> ORDER =
       Comparator.comparing(Waiting::backup, Comparator.reverseOrder())
+          .thenComparing(Waiting::lost, Comparator.reverseOrder())
           .thenComparing(waiting -> waiting.task().merge() == null)
           .thenComparing(Waiting::retry, Comparator.reverseOrder())
           .thenComparingInt(waiting -> waiting.task().stage().index())
