@@ -102,6 +102,10 @@ public record StorageSettings(
     return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, kind, other);
   }
 
+  public StorageSettings withTls(Tls other) {
+    return new StorageSettings(endpoints, bucket, region, credentials, proxy, other, kind, clock);
+  }
+
   /** The same bucket, on a store of a known kind. */
   public StorageSettings withKind(StoreKind known) {
     return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, known, clock);

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to endpoints, trying every address of a name. Thread-safe. */
@@ -21,7 +20,7 @@ public final class EndpointDialer {
   private final int endpoints;
   private final Proxy proxy;
   private final boolean nearStore;
-  private @Nullable SSLContext tls;
+  private @Nullable TlsClient tls;
 
   public EndpointDialer(Tls trust, @Nullable String proxy, int endpoints, boolean nearStore) {
     this.trust = trust;
@@ -33,7 +32,7 @@ public final class EndpointDialer {
   /** Fails if the endpoint needs a truststore that can't be read, which no retry would cure. */
   public synchronized void prepare(Endpoint endpoint) throws IOException {
     if (tls == null && endpoint.isSecure()) {
-      tls = trust.serviceContext();
+      tls = trust.library().forServices(trust);
     }
   }
 
@@ -44,12 +43,12 @@ public final class EndpointDialer {
       if (nearStore) {
         socket.setSendBufferSize(SlowTransfers.SEND_BUFFER_BYTES);
       }
-      SSLContext context = context(endpoint);
+      TlsClient client = client(endpoint);
       String host = endpoint.uri.getHost();
       return new HttpConnection(
           endpoint,
           socket,
-          context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));
+          client == null ? Line.of(socket) : client.secure(socket, host, endpoint.port()));
     } catch (IOException | RuntimeException e) {
       socket.close();
       throw e;
@@ -97,7 +96,7 @@ public final class EndpointDialer {
     }
   }
 
-  private synchronized @Nullable SSLContext context(Endpoint endpoint) throws IOException {
+  private synchronized @Nullable TlsClient client(Endpoint endpoint) throws IOException {
     prepare(endpoint);
     return endpoint.isSecure() ? tls : null;
   }

@@ -29,6 +29,7 @@ public final class HttpConnection {
 
   private final Input in;
   private final OutputStream out;
+  private final Runnable release;
   private final Endpoint endpoint;
 
   /** The read or write that is under way, if any. */
@@ -60,11 +61,12 @@ public final class HttpConnection {
   /** Written by the pool, under its lock. */
   long idleSinceNanos;
 
-  HttpConnection(Endpoint endpoint, Socket socket, Socket layered) throws IOException {
+  HttpConnection(Endpoint endpoint, Socket socket, Line line) {
     this.endpoint = endpoint;
     this.socket = socket;
-    this.in = new Input(new Watched(layered.getInputStream()));
-    this.out = layered.getOutputStream();
+    this.in = new Input(new Watched(line.in()));
+    this.out = line.out();
+    this.release = line.release();
   }
 
   /** Has the endpoint checked whenever the request that follows falls silent. */
@@ -200,6 +202,7 @@ public final class HttpConnection {
     } catch (IOException ignored) {
       // The descriptor is released either way.
     }
+    release.run();
   }
 
   private static SocketTimeoutException timedOut() {

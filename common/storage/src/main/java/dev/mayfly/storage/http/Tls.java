@@ -22,14 +22,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The PKCS12 files that the {@code MAYFLY_TLS_*} variables name. Nothing is loaded until it is
  * asked for, so a process that never uses TLS pays nothing.
+ *
+ * @param library dials storage, and a worker's scheduler
  */
-public record Tls(@Nullable String keystore, @Nullable String truststore, String password) {
+public record Tls(
+    @Nullable String keystore,
+    @Nullable String truststore,
+    String password,
+    TlsClient.Library library) {
   public static final String KEYSTORE = "MAYFLY_TLS_KEYSTORE";
   public static final String TRUSTSTORE = "MAYFLY_TLS_TRUSTSTORE";
   public static final String PASSWORD = "MAYFLY_TLS_PASSWORD";
 
   /** Serves in the clear, and trusts the JDK's authorities. */
   public static final Tls NONE = new Tls(null, null, "");
+
+  public Tls(@Nullable String keystore, @Nullable String truststore, String password) {
+    this(keystore, truststore, password, JdkTls.LIBRARY);
+  }
+
+  public Tls by(TlsClient.Library other) {
+    return new Tls(keystore, truststore, password, other);
+  }
 
   public static Tls fromEnvironment(Map<String, String> environment) {
     return new Tls(

@@ -3,6 +3,7 @@ package dev.mayfly.worker.session;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Frames;
+import dev.mayfly.storage.http.Line;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -84,13 +85,17 @@ final class ControlConnection {
   private void read(String address, Route route, Listener listener) {
     String problem;
     try {
-      Socket line = route.connect(socket, address);
-      var in = new DataInputStream(new BufferedInputStream(line.getInputStream()));
-      var out = new DataOutputStream(new BufferedOutputStream(line.getOutputStream()));
-      thread("send").start(() -> write(out));
-      listener.connected(id);
-      while (true) {
-        listener.received(id, ToWorker.parseFrom(Frames.read(in, () -> listener.arriving(id))));
+      Line line = route.connect(socket, address);
+      try {
+        var in = new DataInputStream(new BufferedInputStream(line.in()));
+        var out = new DataOutputStream(new BufferedOutputStream(line.out()));
+        thread("send").start(() -> write(out));
+        listener.connected(id);
+        while (true) {
+          listener.received(id, ToWorker.parseFrom(Frames.read(in, () -> listener.arriving(id))));
+        }
+      } finally {
+        line.release().run();
       }
     } catch (EOFException e) {
       problem = "closed the connection";

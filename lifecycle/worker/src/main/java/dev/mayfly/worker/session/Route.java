@@ -1,17 +1,19 @@
 package dev.mayfly.worker.session;
 
+import dev.mayfly.storage.http.Line;
 import dev.mayfly.storage.http.Tls;
+import dev.mayfly.storage.http.TlsClient;
+import dev.mayfly.worker.tls.BoringTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** How control connections reach a scheduler: directly or by SOCKS5, in the clear or by TLS. */
-record Route(Proxy proxy, @Nullable SSLContext tls) {
+record Route(Proxy proxy, @Nullable TlsClient tls) {
   /** Only a backstop. The keeper drops a dial that hangs much sooner. */
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
 
@@ -22,19 +24,21 @@ record Route(Proxy proxy, @Nullable SSLContext tls) {
         tls.truststore() != null || Boolean.parseBoolean(environment.get("MAYFLY_DIAL_TLS"));
     return new Route(
         socks.isEmpty() ? Proxy.NO_PROXY : new Proxy(Proxy.Type.SOCKS, resolve(socks)),
-        secure ? tls.clientContext() : null);
+        secure ? BoringTls.LIBRARY.forCluster(tls) : null);
   }
 
   Socket newSocket() {
     return new Socket(proxy);
   }
 
-  /** Connects a socket from {@link #newSocket}, and returns the one to speak through. */
-  Socket connect(Socket socket, String address) throws IOException {
+  /** Connects a socket from {@link #newSocket}, and returns what to speak through. */
+  Line connect(Socket socket, String address) throws IOException {
     InetSocketAddress target = resolve(address);
     socket.connect(target, (int) CONNECT_LIMIT.toMillis());
     socket.setTcpNoDelay(true);
-    return tls == null ? socket : Tls.secure(tls, socket, target.getHostString(), target.getPort());
+    return tls == null
+        ? Line.of(socket)
+        : tls.secure(socket, target.getHostString(), target.getPort());
   }
 
   private static InetSocketAddress resolve(String address) throws IOException {

@@ -12,6 +12,7 @@ import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.tls.BoringTls;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -65,16 +66,19 @@ public final class Worker implements AutoCloseable {
   public static Worker ofProcess(Map<String, String> environment, Runnable beforeOwnCode)
       throws IOException {
     Console console = new Console(new FileOutputStream(FileDescriptor.out));
-    Worker worker =
-        new Worker(
-            environment,
-            Stores.open(
-                StorageSettings.fromEnvironment(environment), RetryLimits.DEFAULT.repeatingLate()),
-            console);
+    Worker worker = new Worker(environment, storeOf(environment), console);
     worker.coldSinceMs = processStartMs();
     worker.sandbox.beforeOwnCode(beforeOwnCode);
     console.takeOverSystemStreams();
     return worker;
+  }
+
+  /** The bucket, as a worker's process reaches it. */
+  public static ObjectStore storeOf(Map<String, String> environment) {
+    StorageSettings settings = StorageSettings.fromEnvironment(environment);
+    return Stores.open(
+        settings.withTls(settings.tls().by(BoringTls.LIBRARY)),
+        RetryLimits.DEFAULT.repeatingLate());
   }
 
   /** The JDK's own figure can be a second early, since it rounds the time of the machine's boot. */

@@ -19,9 +19,6 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.storage.MemoryStore;
-import dev.mayfly.storage.RemoteStore;
-import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.tables.commit.Preparation;
 import dev.mayfly.worker.lambda.JobPrograms;
 import dev.mayfly.worker.lambda.RuntimeLoop;
@@ -110,8 +107,7 @@ public final class Training {
         LoopbackScheduler scheduler = new LoopbackScheduler(tls)) {
       Map<String, String> environment = new HashMap<>(bucket.settings().toEnvironment());
       environment.putAll(keys == null ? Map.of() : keys.environment());
-      RemoteStore client = Stores.open(StorageSettings.fromEnvironment(environment));
-      try (Worker worker = new Worker(environment, client, console)) {
+      try (Worker worker = new Worker(environment, Worker.storeOf(environment), console)) {
         Invocation invocation = new Invocation("training", List.of(scheduler.address()));
         api.invoke(invocation.toJson(), Duration.ofMinutes(10));
         var served = new FutureTask<>(() -> new RuntimeLoop(api.address()).serveNext(worker));

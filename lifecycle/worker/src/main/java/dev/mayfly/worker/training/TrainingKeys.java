@@ -23,13 +23,20 @@ public final class TrainingKeys implements AutoCloseable {
 
   /** Has the JDK's keytool make a key, with {@code RSA} or {@code EC}. */
   public TrainingKeys(String algorithm) throws IOException, InterruptedException {
+    this(algorithm, algorithm.equals("EC") ? 256 : 2048);
+  }
+
+  /** The same with any algorithm and size that it knows. */
+  public TrainingKeys(String algorithm, int bits) throws IOException, InterruptedException {
     folder = Files.createTempDirectory("mayfly-training-");
     tls = new Tls(file().toString(), truststore().toString(), UUID.randomUUID().toString());
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-genkeypair", "-keyalg", algorithm, "-dname", "CN=training"));
     command.addAll(
-        algorithm.equals("EC") ? List.of("-groupname", "secp256r1") : List.of("-keysize", "2048"));
+        algorithm.equals("EC")
+            ? List.of("-groupname", "secp" + bits + "r1")
+            : List.of("-keysize", String.valueOf(bits)));
     command.addAll(List.of("-ext", "san=ip:127.0.0.1,dns:localhost", "-startdate", "-1d"));
     command.addAll(List.of("-keystore", file().toString(), "-storepass", tls.password()));
     ProcessBuilder keytool = new ProcessBuilder(command).redirectErrorStream(true);

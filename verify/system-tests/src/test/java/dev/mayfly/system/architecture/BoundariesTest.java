@@ -1,5 +1,7 @@
 package dev.mayfly.system.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -72,8 +74,11 @@ class BoundariesTest {
   void aWorkerStartsWithoutHeavyLibraries(String module) {
     noClasses()
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage("io.netty..", "tools.jackson..", "software.amazon..", "java.net.http..")
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "io.netty..", "tools.jackson..", "software.amazon..", "java.net.http..")
+                // BoringSSL's bindings need nothing else of Netty.
+                .and(resideOutsideOfPackage("io.netty.internal.tcnative")))
         .check(Modules.classesOf(module));
   }
 
