@@ -19,6 +19,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlainCsvTest {
   private static final List<String> LINE_ENDS = List.of("\n", "\r\n", "\r");
 
+  /** None of them is a row, and most have just the marks of one, or of two. */
+  private static final List<String> LOOKALIKES =
+      List.of(
+          "id,name,n",
+          "ID,Name ,N",
+          "#1,a comment,2",
+          ",,",
+          "1,too,many,2$3,too few",
+          "1\ta tab,2",
+          "1,two lines$2",
+          "1,a return\r2",
+          "1x,no number,2",
+          "12345678901:,no number,2",
+          "1:345678901,no number,2",
+          "1,too large,2147483648",
+          "1,far too large,1000000000000000");
+
   @ParameterizedTest
   @CsvSource({"1, 2, 999999", "2, 30, 999999", "3, 3000, 999999", "4, 30, 100", "5, 3000, 9001"})
   void oddRowsAnywhereAmongOrdinaryOnes(long seed, int oddOneIn, int drip) throws IOException {
@@ -52,6 +69,45 @@ class PlainCsvTest {
             .dripping(drip);
 
     assertThat(table.rows()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8", "0, 16", "0, 18", "1, 7", "1, 16"})
+  void oneOddLineAmongBatchesOfEvenRows(int ending, int mostDigits) throws IOException {
+    Random random = new Random(mostDigits);
+    String lineEnd = LINE_ENDS.get(ending);
+    for (String odd : LOOKALIKES) {
+      StringBuilder csv = new StringBuilder("id,name,n").append(lineEnd);
+      List<Row> expected = new ArrayList<>();
+      int oddAt = random.nextInt(5000);
+      for (int row = 0; row < 5000; row++) {
+        long id = random.nextLong(Math.powExact(10L, random.nextInt(1, mostDigits + 1)));
+        int n = random.nextInt() >>> random.nextInt(1, 32);
+        String name = "z".repeat(random.nextInt(1, 40));
+        csv.append(row == oddAt ? odd.replace("$", lineEnd) + lineEnd : "");
+        csv.append(id + "," + name + "," + n + lineEnd);
+        expected.add(Row.of(id, name, n));
+      }
+      MemoryTable table =
+          new MemoryTable(
+                  "id BIGINT, name VARCHAR, n INTEGER", "max_bad_records", "2", "comment", "#")
+              .with("t.csv", csv.toString());
+
+      assertThat(table.rows()).as(odd).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aLastLineMayLackManyFields() throws IOException {
+    StringBuilder columns = new StringBuilder("c0 BIGINT");
+    for (int column = 1; column < 9000; column++) {
+      columns.append(", c" + column + " BIGINT");
+    }
+    MemoryTable table =
+        new MemoryTable(columns.toString(), "header", "false", "missing_columns", "null")
+            .with("t.csv", "1,2\n");
+
+    assertThat(table.rows()).singleElement().returns(2L, row -> row.get(1));
   }
 
   @Test

@@ -60,6 +60,7 @@ public final class CsvReader extends TextReader {
   private CsvDialect dialect;
   private CsvTokenizer tokenizer;
   private FalseRows falseRows;
+  private EvenRecords even;
   private PlainRecords plain;
   private StrayQuotes strayQuotes;
   private @Nullable RecordFinder finder;
@@ -69,6 +70,12 @@ public final class CsvReader extends TextReader {
 
   /** For each row of the batch, {@code width + 1} indexes as {@link CsvTokenizer#read} sets. */
   private int[] cuts = {};
+
+  /** How far apart two rows' cuts begin. */
+  private int stride;
+
+  /** Holds the cuts of a batch that is not even. */
+  private int[] unevenCuts = {};
 
   private boolean batchHasEscapes;
   private byte[] unquoted = {};
@@ -99,6 +106,7 @@ public final class CsvReader extends TextReader {
     TypedFields typed = new TypedFields(format, found.fields());
     falseRows = new FalseRows(found.names(), typed, dialect, file.garbledMark());
     strayQuotes = new StrayQuotes(dialect, typed);
+    even = new EvenRecords(dialect, width, falseRows);
     plain = new PlainRecords(dialect, width, falseRows);
   }
 
@@ -197,14 +205,26 @@ public final class CsvReader extends TextReader {
   }
 
   private int cut(int maxRows) {
-    int stride = width + 1;
-    int mostRows = Math.min(maxRows, MOST_CUTS / stride);
-    int room = stride * Math.min(mostRows, 1 + window.limit() - window.position());
-    if (cuts.length < room) {
-      cuts = new int[room];
-    }
-    int rows = 0;
+    int mostRows = Math.min(maxRows, MOST_CUTS / (width + 1));
     int stop = (int) Math.min(window.limit(), end - window.offsetOf(0));
+    int rows = width > 1 && !dialect.spaced() ? even.cut(window, stop, mostRows) : 0;
+    if (rows == 0) {
+      return cutOneByOne(stop, mostRows);
+    }
+    cuts = even.cuts();
+    stride = even.stride();
+    noteRows(cuts, stride, rows);
+    return rows;
+  }
+
+  private int cutOneByOne(int stop, int mostRows) {
+    stride = width + 1;
+    int room = stride * Math.min(mostRows, 1 + window.limit() - window.position());
+    if (unevenCuts.length < room) {
+      unevenCuts = new int[room];
+    }
+    cuts = unevenCuts;
+    int rows = 0;
     plain.reset();
     for (int misses = 0; ; misses++) {
       if (width > 1 && !dialect.spaced() && (misses < MOST_MISSES || misses < rows / 2)) {
@@ -390,7 +410,6 @@ public final class CsvReader extends TextReader {
 
   private void fillUntilBadValue(Vector vector, ValueParser parser, int field, int rows) {
     byte[] bytes = window.bytes();
-    int stride = width + 1;
     int[] bounds = cuts;
     int quote = dialect.quote();
     boolean simple = !dialect.spaced() && options.nullText() == null && !Character.isDigit(quote);

@@ -6,6 +6,7 @@ import dev.mayfly.formats.text.ByteOrderMark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -28,6 +29,10 @@ final class FalseRows {
     /** It starts with UTF-8's byte order mark, as the table's other encoding garbles that. */
     OTHER_ENCODING
   }
+
+  private static final int MAY_BE_A_NAME = 1;
+  private static final int MAY_BE_A_WORD = 2;
+  private static final int MAY_BE_A_COMMENT = 4;
 
   private static final long ANY_LENGTH = -1;
   private static final Pattern NUMBER = Pattern.compile(" *[-+.]*\\d");
@@ -69,6 +74,12 @@ final class FalseRows {
    */
   private final long[] lengths = new long[256];
 
+  /** The fields whose first bytes clear nearly every row: the first, and over half of all. */
+  private final int[] telling;
+
+  /** By a field's first byte, the bits {@link #MAY_BE_A_NAME} and so on. */
+  private final byte[] beginnings = new byte[256];
+
   FalseRows(List<String> header, TypedFields typed, CsvDialect dialect, byte[] garbledMark) {
     this.typed = typed;
     this.typedFields = typed.fields().toArray();
@@ -98,6 +109,28 @@ final class FalseRows {
     if (garbledMark.length > 0) {
       lengths[garbledMark[0] & 0xff] = ANY_LENGTH;
     }
+    this.telling = tellingFields();
+    for (int b = 0; b < beginnings.length; b++) {
+      boolean nameless =
+          b > ' ' && b < 0x7f && (lengths[b] | lengths[Character.toLowerCase(b)]) == 0;
+      beginnings[b] =
+          (byte)
+              ((nameless ? 0 : MAY_BE_A_NAME)
+                  | (isDigit((byte) b) || b == '-' ? 0 : MAY_BE_A_WORD)
+                  | ((byte) b == dialect.comment() ? MAY_BE_A_COMMENT : 0));
+    }
+  }
+
+  /** Typed fields are preferred, since few names start with a digit. */
+  private int[] tellingFields() {
+    Set<Integer> fields = new LinkedHashSet<>(List.of(0));
+    for (int field : typedFields) {
+      fields.add(field);
+    }
+    for (int field = 0; field < names.size(); field++) {
+      fields.add(field);
+    }
+    return fields.stream().limit(names.size() / 2 + 1).mapToInt(Integer::intValue).toArray();
   }
 
   private static int shapeOf(String name) {
@@ -137,6 +170,34 @@ final class FalseRows {
     return suspects(bytes, cuts, at, count)
         && (bytes[cuts[at] + 1] == ByteOrderMark.FIRST
             || judge(bytes, cuts, at, count) != Kind.ROW);
+  }
+
+  /** Whether it {@link #doubts} any of a batch's records, or one is a comment. */
+  boolean doubtsAny(byte[] bytes, int[] cuts, int stride, int rows) {
+    boolean clear = true;
+    for (int index = 0; clear && index < telling.length; index++) {
+      int field = telling[index];
+      int telltale =
+          MAY_BE_A_NAME
+              | (field == 0 ? MAY_BE_A_COMMENT : 0)
+              | (typedFields.length > 0 && field == typedFields[0] ? MAY_BE_A_WORD : 0);
+      clear = (beginningsOf(bytes, cuts, field, stride, rows) & telltale) == 0;
+    }
+    for (int at = 0; !clear && at < rows * stride; at += stride) {
+      if (bytes[cuts[at] + 1] == dialect.comment() || doubts(bytes, cuts, at, names.size())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int beginningsOf(byte[] bytes, int[] cuts, int field, int stride, int rows) {
+    byte[] table = beginnings;
+    int seen = 0;
+    for (int row = 0; row < rows; row++) {
+      seen |= table[bytes[cuts[row * stride + field] + 1] & 0xff];
+    }
+    return seen;
   }
 
   /**

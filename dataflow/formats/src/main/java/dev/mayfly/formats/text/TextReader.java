@@ -195,6 +195,16 @@ public abstract class TextReader implements RowReader {
     rowStarts[row] = index;
   }
 
+  /** Notes that each row starts just after one of these indexes, which lie so far apart. */
+  protected final void noteRows(int[] before, int stride, int rows) {
+    if (rowStarts.length < rows) {
+      rowStarts = new int[2 * rows];
+    }
+    for (int row = 0; row < rows; row++) {
+      rowStarts[row] = before[row * stride] + 1;
+    }
+  }
+
   @Override
   public final String place(int row) {
     return file.place(window.offsetOf(rowStarts[row]));

@@ -36,6 +36,10 @@ final class NumberParser extends ValueParser {
 
   private final int scale;
   private final long largest;
+  private final DigitColumn digits = new DigitColumn();
+
+  /** Whether the last batch was one run, so that the next is worth trying as a whole. */
+  private boolean lastWasWhole = true;
 
   NumberParser(Column column, TableOptions options, boolean pointIsCertain, boolean wasExact) {
     super(column);
@@ -73,6 +77,10 @@ final class NumberParser extends ValueParser {
       return row;
     }
     long[] values = vector.longs();
+    boolean first = row == 0;
+    if (first && lastWasWhole && digits.read(bytes, cuts, field, stride, rows, values, largest)) {
+      row = rows;
+    }
     for (int at = row * stride + field; row < rows; row++, at += stride) {
       long value = wholeNumber(bytes, cuts[at] + 1, cuts[at + 1]);
       if (value < 0 || value > largest) {
@@ -80,6 +88,7 @@ final class NumberParser extends ValueParser {
       }
       values[row] = value;
     }
+    lastWasWhole = first && row == rows;
     vector.resize(row);
     return row;
   }

@@ -124,11 +124,18 @@ public final class Words {
   /** Returns the value of one to eight digits at the start of a word, or -1 if one is no digit. */
   static long digits(long word, int count) {
     long value = (word ^ (ONES * '0')) << (Long.SIZE - count * Byte.SIZE);
-    if ((((value + ONES * (0x7f - 9)) | value) & HIGH_BITS) != 0) {
-      return -1;
-    }
+    return beyondNine(value) == 0 ? addUp(value) : -1;
+  }
+
+  /** Zero unless some byte of the word is more than nine. */
+  static long beyondNine(long word) {
+    return ((word + ONES * (0x7f - 9)) | word) & HIGH_BITS;
+  }
+
+  /** The reverse of {@link #spread}. */
+  static long addUp(long digits) {
     // Each step joins neighbours: into pairs, then fours, then all eight.
-    value = ((value * (10 << 8 | 1)) >>> 8) & 0x00ff00ff00ff00ffL;
+    long value = ((digits * (10 << 8 | 1)) >>> 8) & 0x00ff00ff00ff00ffL;
     value = ((value * (100 << 16 | 1)) >>> 16) & 0x0000ffff0000ffffL;
     return (value * (10_000L << 32 | 1)) >>> 32;
   }
