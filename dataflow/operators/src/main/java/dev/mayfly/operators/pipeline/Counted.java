@@ -54,6 +54,11 @@ record Counted(Operator operator, LongConsumer counter) implements Operator {
   }
 
   @Override
+  public Operator itself() {
+    return operator;
+  }
+
+  @Override
   public long expectedGroups() {
     return operator.expectedGroups();
   }

@@ -56,6 +56,11 @@ public interface Operator extends Closeable {
     return null;
   }
 
+  /** Itself, past what counts its rows, for a next operator that needs more of it than those. */
+  default Operator itself() {
+    return this;
+  }
+
   /** Roughly how many different groups its rows are of, or zero if it does not know. */
   default long expectedGroups() {
     return 0;

@@ -7,7 +7,6 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -25,17 +24,19 @@ public final class NumberedScan implements Operator {
       implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) {
-      return new NumberedScan(this, (TableSource) input);
+      return new NumberedScan(this, input);
     }
   }
 
   private final Parts parts;
+  private final Operator input;
   private final TableSource source;
   private final Vector numbers = new Vector(Type.INTEGER);
 
-  private NumberedScan(Parts parts, TableSource source) {
+  private NumberedScan(Parts parts, Operator input) {
     this.parts = parts;
-    this.source = source;
+    this.input = input;
+    source = (TableSource) input.itself();
     source.reportThrough(this::judge);
   }
 
@@ -68,8 +69,8 @@ public final class NumberedScan implements Operator {
   }
 
   @Override
-  public @Nullable Batch next(int wanted) throws IOException {
-    Batch batch = source.next(wanted);
+  public @Nullable Batch next(int wanted) throws Exception {
+    Batch batch = input.next(wanted);
     if (batch == null || batch.size() == 0) {
       return batch;
     }

@@ -33,7 +33,7 @@ public final class Neighbours implements Operator {
   public record WindowSpec() implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) throws IOException {
-      Neighbours neighbours = (Neighbours) input;
+      Neighbours neighbours = (Neighbours) input.itself();
       Window.Spec whole = neighbours.division.window();
       List<Type> marked = Stream.concat(whole.types().stream(), Stream.of(Type.BOOLEAN)).toList();
       return new Window(
