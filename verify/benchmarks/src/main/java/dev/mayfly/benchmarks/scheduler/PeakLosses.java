@@ -37,11 +37,7 @@ final class PeakLosses {
     try (var cluster =
         new SimulatedCluster(options, ClusterSpec.builder().schedulers(5).workers(workers))) {
       SchedulerApi api = cluster.bed.client().api();
-      cluster.pace(StopwatchJob.STEP);
-      var graph = StopwatchJob.graph(StopwatchJob.tasks(workers, TASK), false);
-      var jar = Installation.find().jar("benchmarks");
-      String job =
-          cluster.bed.client().submit(Submission.of("losses", jar, graph, Run.freshOutput())).id();
+      String job = cluster.submitPaced(workers, TASK);
       while (api.cluster().queuedTasks() > 0) {
         Thread.sleep(100);
       }
@@ -49,8 +45,7 @@ final class PeakLosses {
       cluster.reportStrain("before the losses", report);
       Instant struck = strike(cluster);
       Reconnection back = new Reconnection(api, struck);
-      NoOpJob.requireDone(cluster.bed.client().await(job), workers);
-      cluster.check(job, workers);
+      cluster.finishPaced(job, workers);
       report.figure("losses: seconds until a leader answered", back.secondsUntilALeaderAnswered());
       report.atMost(
           "losses: seconds until the other hosts' workers are back",

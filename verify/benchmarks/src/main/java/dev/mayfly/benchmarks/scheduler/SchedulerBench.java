@@ -18,6 +18,8 @@ public final class SchedulerBench implements Callable<Integer> {
     CAPACITY,
     LOSSES,
     LAUNCH,
+    CROWD,
+    DEATHS,
     SCALING,
     HISTORY,
     SHUFFLE,
@@ -50,8 +52,14 @@ public final class SchedulerBench implements Callable<Integer> {
       names = "--parts",
       split = ",",
       paramLabel = "NAME",
-      description = "Default: capacity, losses, launch, scaling, history, shuffle and real.")
+      description = "Default: capacity, losses, launch, crowd, deaths, scaling, history, shuffle and real.")
   private List<Part> parts = List.of(Part.values());
+
+  @Option(
+      names = "--jvm",
+      paramLabel = "OPTION",
+      description = "An option for the schedulers' JVMs in the part crowd. It may be repeated.")
+  private List<String> jvm = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -69,6 +77,8 @@ public final class SchedulerBench implements Callable<Integer> {
         case CAPACITY -> Capacity.measure(options, workers, tasks, report);
         case LOSSES -> PeakLosses.measure(options, Math.min(workers, LOSSES_WORKERS), report);
         case LAUNCH -> Launch.measure(options, report);
+        case CROWD -> Crowd.measure(options, workers, jvm, report);
+        case DEATHS -> Deaths.measure(options, Math.min(workers, LOSSES_WORKERS), report);
         case SCALING -> Scaling.measure(options, tasks, report);
         case HISTORY -> History.measure(options, pastJobs, report);
         case SHUFFLE -> LargeShuffle.measure(options, shuffleTb, segmentsEach, report);

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.recovery.StopwatchJob;
+import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.NodeStatus;
@@ -154,6 +157,19 @@ public final class SimulatedCluster implements AutoCloseable {
 
   String submit(int tasks) throws IOException {
     return bed.client().submit(NoOpJob.of(tasks)).id();
+  }
+
+  String submitPaced(int tasks, Duration each) throws IOException {
+    pace(StopwatchJob.STEP);
+    var graph = StopwatchJob.graph(StopwatchJob.tasks(tasks, each), false);
+    var jar = Installation.find().jar("benchmarks");
+    return bed.client().submit(Submission.of("paced", jar, graph, Run.freshOutput())).id();
+  }
+
+  JobStatus finishPaced(String job, int tasks) throws IOException, InterruptedException {
+    JobStatus status = NoOpJob.requireDone(bed.client().await(job), tasks);
+    check(job, tasks);
+    return status;
   }
 
   JobStatus finish(String job, int tasks) throws IOException, InterruptedException {

@@ -57,6 +57,7 @@ final class SimulatedWorker {
   private final LeaseKeeper keeper;
   private final SimulatedHosts hosts;
   private final int host;
+  private final Runnable kill = this::die;
   private final long began = System.nanoTime();
   private final Map<Integer, Channel> connections = new HashMap<>();
   private @Nullable Future<?> timer;
@@ -90,7 +91,13 @@ final class SimulatedWorker {
   }
 
   void start() {
+    hosts.arrive(kill, host);
     loop.execute(this::wake);
+  }
+
+  private void die() {
+    tally.setAtWork(this, false);
+    loop.execute(() -> List.copyOf(connections.values()).forEach(SimulatedWorker::close));
   }
 
   private void wake() {
@@ -141,6 +148,7 @@ final class SimulatedWorker {
       case Action.Stop(long token, Action.How how) -> {
         if (paced != null) {
           paced = null;
+          tally.setAtWork(this, false);
           loop.execute(() -> tell(now -> keeper.stopped(token, now)));
         }
         if (how == Action.How.FINISHED) {
@@ -160,6 +168,7 @@ final class SimulatedWorker {
           loop.execute(
               () -> {
                 connections.values().forEach(SimulatedWorker::close);
+                hosts.leave(kill);
                 ended.run();
               });
     }
@@ -168,6 +177,7 @@ final class SimulatedWorker {
   private void pace(Grant grant) {
     PacedAttempt attempt = new PacedAttempt(keeper, tally, grant, now());
     paced = attempt;
+    tally.setAtWork(this, true);
     loop.execute(() -> tell(now -> keeper.restored(grant.getLease().getToken(), now)));
     var _ =
         loop.schedule(

@@ -8,7 +8,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -25,6 +27,7 @@ final class Tally {
   private final List<Runnable> held = new ArrayList<>();
   private IntPredicate holding = _ -> false;
   private boolean holdsLastStage;
+  private final Set<SimulatedWorker> atWork = new HashSet<>();
   private long wrong;
   private Instant lastWelcome = Instant.EPOCH;
   private final LongAccumulator latestWakeMs = new LongAccumulator(Math::max, 0);
@@ -50,6 +53,19 @@ final class Tally {
    */
   synchronized double secondsUntilLastWelcome(Instant from) {
     return (double) Duration.between(from, lastWelcome).toMillis() / 1000;
+  }
+
+  /** Says whether a worker is running a paced task. */
+  synchronized void setAtWork(SimulatedWorker worker, boolean works) {
+    var _ = works ? atWork.add(worker) : atWork.remove(worker);
+  }
+
+  synchronized int atWork() {
+    return atWork.size();
+  }
+
+  void awaitAtWork(int workers) throws IOException, InterruptedException {
+    await(() -> atWork.size() >= workers, "never ran " + workers + " tasks at once");
   }
 
   void lackedASocket() {

@@ -1,0 +1,62 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** A leader that has run no job takes in a whole fleet, which then works through its tasks. */
+final class Crowd {
+  private static final Duration TASK = Duration.ofSeconds(20);
+
+  /** From a scheduler's start to its first job, which leaves it time to get ready. */
+  private static final Duration QUIET = Duration.ofSeconds(10);
+
+  private Crowd() {}
+
+  static void measure(Options options, int workers, List<String> jvm, Report report)
+      throws IOException, InterruptedException {
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder()
+            .workers(workers)
+            .javaOptions(Role.SCHEDULER, "-XX:ActiveProcessorCount=4")
+            .javaOptions(Role.SCHEDULER, jvm.toArray(String[]::new));
+    try (var cluster = SimulatedCluster.withDefaultHeap(options, spec)) {
+      long leader = cluster.leaderPid();
+      Thread.sleep(QUIET);
+      LeaderCpu idle = LeaderCpu.of(leader);
+      String job = cluster.submitPaced(2 * workers, TASK);
+      cluster.tally.awaitAtWork(workers);
+      LeaderCpu started = LeaderCpu.of(leader);
+      Thread.sleep(TASK);
+      LeaderCpu steady = LeaderCpu.of(leader).since(started);
+      JobStatus status = cluster.finishPaced(job, 2 * workers);
+
+      List<Double> starts =
+          cluster.bed.client().api().attempts(job).stream()
+              .mapToLong(Attempt::startedAt)
+              .sorted()
+              .limit(workers)
+              .mapToObj(at -> (double) (at - status.submittedAt()) / 1000)
+              .toList();
+      report.figure(
+          "crowd: seconds until 50%, 90% and all of the simulated workers have a task",
+          List.of(Report.percentile(starts, 0.5), Report.percentile(starts, 0.9), starts.getLast()));
+      report.figure("crowd: the leader's CPU-seconds until then", started.since(idle).total());
+      report.figure("crowd: those by thread", started.since(idle).byThreads());
+      report.figure("crowd: its CPU-seconds in the next 20 s", steady.total());
+      report.figure("crowd: those by thread, too", steady.byThreads());
+      report.atMost(
+          "crowd: the busy share of its one thread, with tasks of 20 s",
+          0.5,
+          steady.byThreads().getOrDefault("loop", 0.0) / (double) TASK.toSeconds());
+      report.atMost("crowd: second attempts", 0, (double) status.counts().grants() - 2 * workers);
+      cluster.reportStrain("in the crowd", report);
+    }
+  }
+}
