@@ -76,7 +76,17 @@ public final class FakeMember implements AutoCloseable {
     String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
     Object answer =
         new MemberStatus(
-            "m", leads, (follows == null ? url() : follows).toString(), 1, 1, null, null, 3, null);
+            "m",
+            leads,
+            (follows == null ? url() : follows).toString(),
+            1,
+            1,
+            null,
+            null,
+            3,
+            null,
+            null,
+            null);
     try (exchange) {
       if (!path.equals("/v1/member")) {
         Request request = new Request(exchange.getRequestMethod() + " " + path, body);

@@ -186,6 +186,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** The port on which the other members call a scheduler. */
+  public int logPort(String scheduler) {
+    return topology.ports().raft(topology.node(scheduler).number());
+  }
+
   /** The address at which workers dial a scheduler. */
   public InetSocketAddress workerAddress(String scheduler) {
     Node node = topology.node(scheduler);

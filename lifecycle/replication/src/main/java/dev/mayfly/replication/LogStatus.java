@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param members those that it runs with, which are three until it has grown
  * @param growthWaitsFor the members that are not ready, if its settings list five and it runs as
  *     one of three
+ * @param slowness what makes it slow, if it is
+ * @param handedOver when and why it gave the lead to a faster member, if it did so lately
  */
 public record LogStatus(
     Role role,
@@ -20,7 +22,9 @@ public record LogStatus(
     long appliedIndex,
     @Nullable String gatedBecause,
     List<Member> members,
-    @Nullable String growthWaitsFor) {
+    @Nullable String growthWaitsFor,
+    @Nullable String slowness,
+    @Nullable String handedOver) {
 
   /** A member's part in the cluster. */
   public enum Role {

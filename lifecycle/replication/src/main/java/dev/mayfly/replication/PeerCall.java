@@ -9,5 +9,7 @@ enum PeerCall {
   MOVE,
   HISTORY,
   GROWTH,
-  SHORTAGE
+  SHORTAGE,
+  STANDING,
+  TAKE_OVER
 }

@@ -56,6 +56,16 @@ final class PeerLink implements AutoCloseable {
     }
   }
 
+  /** Dials now if it must, so that the next call takes one round trip. */
+  void open() throws IOException {
+    try {
+      var _ = connect();
+    } catch (IOException e) {
+      hangUp();
+      throw e;
+    }
+  }
+
   boolean isConnected() {
     return !socket.isClosed() && socket.isConnected();
   }

@@ -3,6 +3,7 @@ package dev.mayfly.replication;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -21,9 +22,16 @@ final class PeerRequests implements PeerServer.Handler {
   private final SelfReport self;
   private final Growth growth;
   private final Handshake handshake;
+  private final Supplier<Standing> standing;
   private final StartMark mark = new StartMark();
 
-  PeerRequests(SelfReport self, Succession succession, Growth growth, Handshake handshake) {
+  PeerRequests(
+      SelfReport self,
+      Succession succession,
+      Growth growth,
+      Handshake handshake,
+      Supplier<Standing> standing) {
+    this.standing = standing;
     this.handshake = handshake;
     this.growth = growth;
     this.self = self;
@@ -60,6 +68,11 @@ final class PeerRequests implements PeerServer.Handler {
         yield self.history().encode();
       }
       case SHORTAGE -> self.folder().shortage().orElse("").getBytes(StandardCharsets.UTF_8);
+      case STANDING -> standing.get().encode();
+      case TAKE_OVER -> {
+        succession.takeOver(Position.decode(request));
+        yield new byte[0];
+      }
       case GROWTH -> growth.answer(request, raft.last());
       case VOTE -> mark.addTo(vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
       case APPEND -> mark.addTo(append(AppendEntriesRequestProto.parseFrom(request)).toByteArray());

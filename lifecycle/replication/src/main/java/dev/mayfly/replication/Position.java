@@ -1,5 +1,6 @@
 package dev.mayfly.replication;
 
+import java.nio.ByteBuffer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,15 @@ public record Position(long term, long index) implements Comparable<Position> {
     return entry == null || entry.getTerm() == 0
         ? EMPTY
         : new Position(entry.getTerm(), entry.getIndex());
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(term).putLong(index).array();
+  }
+
+  static Position decode(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    return new Position(in.getLong(), in.getLong());
   }
 
   public boolean isBefore(Position other) {

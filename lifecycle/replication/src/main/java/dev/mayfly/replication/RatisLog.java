@@ -40,6 +40,7 @@ final class RatisLog implements ReplicatedLog {
   private final Appends appends;
   private final Fitness fitness = new Fitness();
   private final StallWatch stalls;
+  private final PaceWatch pace;
   private final SelfReport self;
   private final Confirmations confirmations;
   private final List<Prober<Report>> probers;
@@ -83,6 +84,14 @@ final class RatisLog implements ReplicatedLog {
             settings, new LogMachine(delivery, folder, settings.tuning(), upkeep::wake), transport);
     appends = new Appends(raft, delivery);
     stalls = new StallWatch(settings, raft, transport, appends, delivery, fitness);
+    pace =
+        new PaceWatch(
+            addresses,
+            raft,
+            transport,
+            appends,
+            stalls,
+            () -> floor.isKnown() && fitness.problem == null);
     self = new SelfReport(raft, floor, addresses, folder, delivery);
     confirmations = new Confirmations(addresses, transport);
     probers = confirmations.probers;
@@ -137,8 +146,9 @@ final class RatisLog implements ReplicatedLog {
       floor.learn(List.of());
     }
     Succession succession = new Succession(settings.name(), raft, floor, probers, elections::wake);
-    port.start(new PeerRequests(self, succession, growth, handshake));
+    port.start(new PeerRequests(self, succession, growth, handshake, pace::standing));
     stalls.start();
+    pace.start();
     elections.start(
         "log-elections",
         STEP,
@@ -194,7 +204,7 @@ final class RatisLog implements ReplicatedLog {
     // Ratis checks for followers only while no appends arrive.
     Duration patience = settings.tuning().electionTimeout().multipliedBy(LONELY_TIMEOUTS);
     boolean lonely = believed == term && !transport.wasFollowedWithin(patience);
-    if (raft.leads(term) && (lonely || appends.isAbandoned(term))) {
+    if (raft.leads(term) && (lonely || appends.isAbandoned(term)) && !pace.isHandingOver()) {
       raft.resign();
     }
   }
@@ -269,7 +279,9 @@ final class RatisLog implements ReplicatedLog {
         raft.machine().appliedIndex(),
         stopped ? null : problem != null ? problem : floorSearch.gatedBecause(),
         addresses.members(),
-        growth.waitingFor());
+        growth.waitingFor(),
+        pace.slowness(),
+        pace.handedOver());
   }
 
   Report report() {
@@ -362,6 +374,7 @@ final class RatisLog implements ReplicatedLog {
     List.of(upkeep, elections, compaction, growing, measuring).forEach(LogThreads.Loop::close);
     port.close();
     stalls.close();
+    pace.close();
     probers.forEach(Prober::close);
     historians.forEach(Prober::close);
     reserves.close();

@@ -18,12 +18,10 @@ import org.slf4j.LoggerFactory;
 final class StallWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
   private static final Duration STEP = Duration.ofMillis(100);
-  private static final Duration PROBE_PAUSE = Duration.ofSeconds(1);
   private static final int PATIENCE_TIMEOUTS = 8;
   private static final int SNAPSHOT_FACTOR = 10;
 
   private final LogThreads.Loop watch = new LogThreads.Loop();
-  private final LogThreads.Loop probes = new LogThreads.Loop();
   private final LocalRaft raft;
   private final PeerTransport transport;
   private final Appends appends;
@@ -62,10 +60,10 @@ final class StallWatch implements AutoCloseable {
 
   void start() {
     watch.start("log-stalls", STEP, this::look);
-    probes.start("log-disk-probe", PROBE_PAUSE, this::probeDisk);
   }
 
-  private void probeDisk() {
+  /** Syncs one byte. One thread must call it over and over, or a hung disk goes unnoticed. */
+  void probeDisk() {
     probingSince = step;
     try (FileChannel file = FileChannel.open(probe, StandardOpenOption.WRITE)) {
       file.write(ByteBuffer.allocate(1));
@@ -127,6 +125,5 @@ final class StallWatch implements AutoCloseable {
   @Override
   public void close() {
     watch.close();
-    probes.close();
   }
 }

@@ -1,8 +1,10 @@
 package dev.mayfly.replication;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,18 @@ final class Succession {
   void step() {
     if (floor.isKnown() && suspected.getAndSet(false) && !settle()) {
       suspected.set(true);
+    }
+  }
+
+  /** Stands for election at the leader's wish, as soon as it has the leader's last entry. */
+  void takeOver(Position last) throws IOException {
+    long deadline = System.nanoTime() + PeerLink.QUICK.toNanos();
+    while (raft.last().isBefore(last) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+    // A request that comes late must not unseat a later leader.
+    if (raft.term() != last.term() || !raft.standForElection(last)) {
+      throw new IOException("it lacks " + last + ", or that term is over");
     }
   }
 

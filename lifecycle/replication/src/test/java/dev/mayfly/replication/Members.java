@@ -92,6 +92,18 @@ final class Members implements AutoCloseable {
     relays.values().forEach(relay -> relay.bytesPerSecond = bytesPerSecond);
   }
 
+  /** Holds back all that a member sends, and nothing that it receives. */
+  void delayWhatIsSentBy(String name, Duration delay) {
+    relays.forEach(
+        (ends, relay) -> {
+          if (ends.getFirst().equals(name)) {
+            relay.delayThere = delay;
+          } else if (ends.getLast().equals(name)) {
+            relay.delayBack = delay;
+          }
+        });
+  }
+
   void heal() {
     relays.values().forEach(Relay::heal);
   }

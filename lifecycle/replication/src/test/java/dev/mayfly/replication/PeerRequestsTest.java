@@ -231,7 +231,8 @@ class PeerRequestsTest {
               new SelfReport(raft, floor, addresses, folder, delivery),
               new Succession("a", raft, floor, List.of(), () -> {}),
               new Growth(settings, settings, new Handshake(settings)),
-              new Handshake(settings));
+              new Handshake(settings),
+              () -> new Standing(0, 0, false, 0));
       return new Receiver(raft, machine, delivery, requests, addresses.other("b"));
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +22,11 @@ final class Relay implements AutoCloseable {
   volatile int target;
 
   volatile boolean refusesNew;
+
+  /** How long the bytes wait that go to the target, and those that come back. */
+  volatile Duration delayThere = Duration.ZERO;
+
+  volatile Duration delayBack = Duration.ZERO;
 
   Relay(int target) throws IOException {
     this.target = target;
@@ -60,14 +66,14 @@ final class Relay implements AutoCloseable {
     }
     try {
       Socket callee = new Socket(InetAddress.getLoopbackAddress(), target);
-      Thread.startVirtualThread(() -> pump(caller, callee));
-      Thread.startVirtualThread(() -> pump(callee, caller));
+      Thread.startVirtualThread(() -> pump(caller, callee, true));
+      Thread.startVirtualThread(() -> pump(callee, caller, false));
     } catch (IOException e) {
       caller.close();
     }
   }
 
-  private void pump(Socket from, Socket to) {
+  private void pump(Socket from, Socket to, boolean there) {
     sockets.add(from);
     byte[] buffer = new byte[1 << 16];
     try (from;
@@ -77,6 +83,7 @@ final class Relay implements AutoCloseable {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         lostBytes |= cut;
         if (!lostBytes) {
+          LockSupport.parkNanos((there ? delayThere : delayBack).toNanos());
           LockSupport.parkNanos(1_000_000_000L * count / bytesPerSecond);
           to.getOutputStream().write(buffer, 0, count);
         }

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {LoadCommand.class, CheckCommand.class})
 public final class ChaosMain implements Callable<Integer> {
   private static final String SCENARIOS =
-      "zombies, cutoffs, merges, failover, disks, five, storage, restores, refusals, tables,"
+      "zombies, cutoffs, merges, failover, slow, disks, five, storage, restores, refusals, tables,"
           + " upgrade, everything";
 
   @Parameters(arity = "0..1", paramLabel = "SCENARIO", description = "One of " + SCENARIOS + ".")

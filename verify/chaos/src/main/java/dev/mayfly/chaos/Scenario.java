@@ -6,6 +6,7 @@ import dev.mayfly.chaos.faults.MergeFaults;
 import dev.mayfly.chaos.faults.RareEvents;
 import dev.mayfly.chaos.faults.Rig.Fault;
 import dev.mayfly.chaos.faults.SchedulerFaults;
+import dev.mayfly.chaos.faults.SlowFaults;
 import dev.mayfly.chaos.faults.StorageFaults;
 import dev.mayfly.chaos.faults.UpgradeFaults;
 import dev.mayfly.chaos.faults.WorkerFaults;
@@ -38,6 +39,7 @@ final class Scenario {
     CUTOFFS,
     MERGES,
     FAILOVER,
+    SLOW,
     DISKS,
     FIVE,
     STORAGE,
@@ -89,6 +91,7 @@ final class Scenario {
       case CUTOFFS -> cutoffs();
       case MERGES -> merges();
       case FAILOVER -> failover();
+      case SLOW -> slow();
       case DISKS -> disks();
       case FIVE -> five();
       case RESTORES -> restores();
@@ -197,6 +200,18 @@ final class Scenario {
             SchedulerFaults::pauseLeader,
             SchedulerFaults::restartAll));
     expect(Checker.LEADER_KILLED, Checker.LEADER_PAUSED, "all members killed");
+  }
+
+  private void slow() {
+    workersSpared = true;
+    SlowFaults slow = new SlowFaults(folder.resolve("slow"));
+    List<Fault> faults = new ArrayList<>(List.of(slow::starveLeader, slow::allDisks));
+    for (SlowFaults.Delay delay : SlowFaults.Delay.values()) {
+      faults.add(slow.leader(delay));
+      expect(delay.kind);
+    }
+    series.add(faults);
+    expect(SlowFaults.SLOW_CORES, SlowFaults.ALL_SLOW);
   }
 
   private void disks() {

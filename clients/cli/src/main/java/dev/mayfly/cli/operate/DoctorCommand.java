@@ -161,9 +161,15 @@ public final class DoctorCommand extends ReportingCommand {
               + " knows of no leader; check that the others run, and that it reaches their Raft"
               + " ports");
     }
+    String role = member.leader() ? "leads" : "follows";
+    String past = member.handedOver() == null ? "" : "; " + member.handedOver();
+    if (member.slowness() != null) {
+      throw new IOException(
+          member.name() + " " + role + ", and is slow: " + member.slowness() + past);
+    }
     return Amounts.format(
-        "%s %s in term %d, at entry %d",
-        member.name(), member.leader() ? "leads" : "follows", member.term(), member.appliedIndex());
+        "%s %s in term %d, at entry %d%s",
+        member.name(), role, member.term(), member.appliedIndex(), past);
   }
 
   private static String syncing(StorageSettings bucket) throws IOException {

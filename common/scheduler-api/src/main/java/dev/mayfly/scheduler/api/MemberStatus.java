@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param machineMs the time on its machine, in Unix milliseconds
  * @param members how many members it runs with; earlier releases do not say
  * @param growthWaitsFor the members that are not ready, if it lists five and runs as one of three
+ * @param slowness which of its disk, its cores and its link is slow, if one is
+ * @param handedOver when and why it gave the lead to a faster member, if it did so lately
  */
 public record MemberStatus(
     String name,
@@ -22,7 +24,9 @@ public record MemberStatus(
     @Nullable String waitingFor,
     @Nullable Long machineMs,
     @Nullable Integer members,
-    @Nullable String growthWaitsFor) {
+    @Nullable String growthWaitsFor,
+    @Nullable String slowness,
+    @Nullable String handedOver) {
   /** Whether it was started with five members, whether or not it has grown. */
   public boolean listsFive() {
     return growthWaitsFor != null || Objects.equals(members, 5);

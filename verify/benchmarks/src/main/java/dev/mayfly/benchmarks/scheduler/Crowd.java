@@ -46,7 +46,8 @@ final class Crowd {
               .toList();
       report.figure(
           "crowd: seconds until 50%, 90% and all of the simulated workers have a task",
-          List.of(Report.percentile(starts, 0.5), Report.percentile(starts, 0.9), starts.getLast()));
+          List.of(
+              Report.percentile(starts, 0.5), Report.percentile(starts, 0.9), starts.getLast()));
       report.figure("crowd: the leader's CPU-seconds until then", started.since(idle).total());
       report.figure("crowd: those by thread", started.since(idle).byThreads());
       report.figure("crowd: its CPU-seconds in the next 20 s", steady.total());

@@ -48,7 +48,8 @@ record LeaderCpu(double total, Map<String, Double> byThreads) {
   LeaderCpu since(LeaderCpu before) {
     Map<String, Double> used = new TreeMap<>();
     byThreads.forEach(
-        (name, seconds) -> used.put(name, round(seconds - before.byThreads.getOrDefault(name, 0.0))));
+        (name, seconds) ->
+            used.put(name, round(seconds - before.byThreads.getOrDefault(name, 0.0))));
     used.values().removeIf(seconds -> seconds < 0.05);
     return new LeaderCpu(round(total - before.total), used);
   }

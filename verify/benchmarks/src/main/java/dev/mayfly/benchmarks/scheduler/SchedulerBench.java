@@ -52,7 +52,8 @@ public final class SchedulerBench implements Callable<Integer> {
       names = "--parts",
       split = ",",
       paramLabel = "NAME",
-      description = "Default: capacity, losses, launch, crowd, deaths, scaling, history, shuffle and real.")
+      description =
+          "Default: capacity, losses, launch, crowd, deaths, scaling, history, shuffle and real.")
   private List<Part> parts = List.of(Part.values());
 
   @Option(

@@ -44,7 +44,9 @@ final class MemberRoutes {
         status.gatedBecause(),
         System.currentTimeMillis(),
         status.members().size(),
-        status.growthWaitsFor());
+        status.growthWaitsFor(),
+        status.slowness(),
+        status.handedOver());
   }
 
   SignedIn signedIn(Call call, List<String> gateways) {

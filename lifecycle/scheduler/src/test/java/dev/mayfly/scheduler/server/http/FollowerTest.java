@@ -26,7 +26,8 @@ class FollowerTest {
       var address =
           new MemberAddress(
               new Member("b", "127.0.0.1", leader.port()), leader.port(), leader.port());
-      var status = new LogStatus(LogStatus.Role.FOLLOWER, "b", 1, 1, null, List.of(), null);
+      var status =
+          new LogStatus(LogStatus.Role.FOLLOWER, "b", 1, 1, null, List.of(), null, null, null);
       var follower =
           new Follower(new Directory("a", List.of(address), List.of(), false, () -> status), peers);
       try (var member =
