@@ -1,11 +1,12 @@
 package dev.mayfly.storage.http;
 
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One server of the store: its idle connections, and how long to avoid it. Thread-safe. */
@@ -27,8 +28,7 @@ public final class Endpoint {
 
   public final URI uri;
 
-  /** Picks among the name's addresses. It starts anywhere, so that workers spread over them. */
-  public volatile int addressTurn = ThreadLocalRandom.current().nextInt(1 << 20);
+  final Addresses addresses = new Addresses();
 
   /** The connections with a request under way, if there are other endpoints to send it to. */
   final Set<HttpConnection> guarded = ConcurrentHashMap.newKeySet();
@@ -47,9 +47,14 @@ public final class Endpoint {
     this.uri = uri;
   }
 
-  /** Has the next new connection try another of the name's addresses first. */
-  public synchronized void turnToNextAddress() {
-    addressTurn = (addressTurn + 1) % (1 << 20);
+  /** Has requests go elsewhere for a while, if there is a better address or endpoint. */
+  public void lagged(HttpConnection connection) {
+    addresses.lagged(connection.address());
+  }
+
+  /** Whether all of its addresses have lagged lately. */
+  public boolean lags() {
+    return addresses.allLag();
   }
 
   public boolean isSecure() {
@@ -71,11 +76,25 @@ public final class Endpoint {
     return hasIdle() ? idle.removeFirst() : null;
   }
 
-  /** Whether a connection is at hand, once those that have been idle for too long are closed. */
+  /** Takes none that leads to this address, unless the name has no other that is sound. */
+  public synchronized @Nullable HttpConnection takeIdleAvoiding(InetSocketAddress unwanted) {
+    if (!hasIdle() || !addresses.hasSoundOneBut(unwanted)) {
+      return takeIdle();
+    }
+    Optional<HttpConnection> other =
+        idle.stream().filter(each -> !each.address().equals(unwanted)).findFirst();
+    other.ifPresent(idle::remove);
+    return other.orElse(null);
+  }
+
+  /** Whether a connection is at hand, once those that are old or lag are closed. */
   public synchronized boolean hasIdle() {
     long now = System.nanoTime();
     while (!idle.isEmpty() && now - idle.getLast().idleSinceNanos > MAX_IDLE_NANOS) {
       idle.removeLast().close();
+    }
+    while (!idle.isEmpty() && addresses.isOutdone(idle.getFirst().address())) {
+      idle.removeFirst().close();
     }
     return !idle.isEmpty();
   }
@@ -147,7 +166,6 @@ public final class Endpoint {
     if (stalled) {
       // Connections go silent together, as in a frozen sandbox, and each would cost a longer stall.
       closeIdle();
-      addressTurn = ThreadLocalRandom.current().nextInt(1 << 20);
     }
   }
 

@@ -37,7 +37,14 @@ public final class EndpointDialer {
   }
 
   public HttpConnection connect(Endpoint endpoint, Retries retries) throws IOException {
-    Socket socket = reach(endpoint, addresses(endpoint), retries);
+    return connect(endpoint, retries, null);
+  }
+
+  /** As above, but tries one of the name's addresses only after the others. */
+  public HttpConnection connect(
+      Endpoint endpoint, Retries retries, @Nullable InetSocketAddress unwanted) throws IOException {
+    Socket socket =
+        reach(endpoint, endpoint.addresses.inTurn(addresses(endpoint), unwanted), retries);
     try {
       socket.setTcpNoDelay(true);
       if (nearStore) {
@@ -55,22 +62,20 @@ public final class EndpointDialer {
     }
   }
 
-  /** Starts at the address that last worked. */
+  /** Tries the addresses in order. */
   public Socket reach(Endpoint endpoint, List<InetSocketAddress> addresses, Retries retries)
       throws IOException {
-    int first = endpoint.addressTurn;
     for (int tried = 0; ; tried++) {
       boolean last = tried == addresses.size() - 1;
       Socket socket = endpoint.isSecure() ? new BufferedSocket(proxy) : new Socket(proxy);
       try {
         socket.setSoTimeout(retries.stallMillis());
-        socket.connect(
-            addresses.get(Math.floorMod(first + tried, addresses.size())),
-            retries.connectMillis(!last || endpoints > 1));
-        endpoint.addressTurn = first + tried;
+        socket.connect(addresses.get(tried), retries.connectMillis(!last || endpoints > 1));
+        endpoint.addresses.tried(addresses.get(tried), true);
         return socket;
       } catch (IOException e) {
         socket.close();
+        endpoint.addresses.tried(addresses.get(tried), false);
         if (last) {
           if (e instanceof SocketTimeoutException) {
             endpoint.foundSilent();

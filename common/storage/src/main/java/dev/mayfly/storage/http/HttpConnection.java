@@ -8,6 +8,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
@@ -67,6 +68,11 @@ public final class HttpConnection {
     this.in = new Input(new Watched(line.in()));
     this.out = line.out();
     this.release = line.release();
+  }
+
+  /** The machine that it leads to. */
+  public InetSocketAddress address() {
+    return (InetSocketAddress) socket.getRemoteSocketAddress();
   }
 
   /** Has the endpoint checked whenever the request that follows falls silent. */

@@ -5,6 +5,7 @@ import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ReadDeniedException;
 import dev.mayfly.storage.http.Frames;
+import dev.mayfly.storage.http.ReadSpeeds;
 import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
 import java.io.EOFException;
@@ -16,8 +17,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of one version of an object. After a cut or a stall it asks for the rest, and each byte
- * of progress renews its budget of retries. Used by one thread.
+ * A range of one version of an object. After a cut, a stall or a lag it asks for the rest, and each
+ * byte of progress renews its budget of retries. Used by one thread.
  */
 final class ResumingRead extends InputStream {
   /** As a length: the whole object, however long the first reply says it is. */
@@ -40,6 +41,7 @@ final class ResumingRead extends InputStream {
   private long remaining;
   private @Nullable Reply reply;
   private @Nullable Frames frames;
+  private ReadSpeeds.@Nullable Meter speed;
   private boolean guarded;
   private boolean closed;
 
@@ -113,17 +115,26 @@ final class ResumingRead extends InputStream {
         reply = source;
       }
       try {
+        long askedNanos = System.nanoTime();
         if ((frames == null || !frames.hasData()) && transport.isLate(source)) {
-          release();
+          leave(source);
           continue;
         }
         int most = (int) Math.min(length, remaining);
         int count =
             frames == null ? source.read(bytes, offset, most) : frames.read(bytes, offset, most);
         if (count != 0) {
-          return advance(count);
+          advance(count);
+          if (Objects.requireNonNull(speed).lags(count, remaining, askedNanos, System.nanoTime())
+              && transport.mayAskElsewhere()) {
+            leave(source);
+          }
+          return count;
         }
       } catch (IOException e) {
+        if (e instanceof SocketTimeoutException) {
+          source.endpoint.lagged(source.connection);
+        }
         release();
         cuts = e instanceof SocketTimeoutException ? 0 : cuts + 1;
         if (cuts == CUTS_AT_DAMAGE && mayInferDamage && !transport.kind.isTrusted()) {
@@ -142,7 +153,7 @@ final class ResumingRead extends InputStream {
     release();
   }
 
-  private int advance(int count) throws EOFException {
+  private void advance(int count) throws EOFException {
     if (count < 0) {
       throw new EOFException("the reply ended early");
     }
@@ -151,7 +162,11 @@ final class ResumingRead extends InputStream {
     if (remaining == 0) {
       release();
     }
-    return count;
+  }
+
+  private void leave(Reply lagging) {
+    lagging.endpoint.lagged(lagging.connection);
+    release();
   }
 
   private void release() {
@@ -214,6 +229,7 @@ final class ResumingRead extends InputStream {
     }
     frames = framed.isEmpty() ? null : new Frames(opened, length);
     guarded = frames != null || opened.endpoint.isSecure();
+    speed = transport.readSpeeds.meter(opened.connection.address(), System.nanoTime());
     etag = version;
     remaining = remaining == WHOLE ? length : remaining;
   }

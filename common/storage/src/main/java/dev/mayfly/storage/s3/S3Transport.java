@@ -14,6 +14,7 @@ import dev.mayfly.storage.http.HttpConnection;
 import dev.mayfly.storage.http.Lateness;
 import dev.mayfly.storage.http.Liveness;
 import dev.mayfly.storage.http.Race;
+import dev.mayfly.storage.http.ReadSpeeds;
 import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
 import dev.mayfly.storage.http.SlowTransfers;
@@ -22,6 +23,7 @@ import dev.mayfly.storage.http.Watchdog;
 import dev.mayfly.storage.signing.SigV4;
 import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Instant;
@@ -50,12 +52,16 @@ public final class S3Transport {
   /** A store usually does a request's work this many times as fast as its deadline allows. */
   private static final int USUAL_SPEED_UP = 4;
 
+  /** Far fewer than one in a hundred reads of a healthy store wait so long for their first byte. */
+  private static final long LAGGING_MILLIS = 500;
+
   final RetryLimits patience;
   final StoreKind kind;
 
   final StorageSettings settings;
   final UsualWrites usualWrites;
 
+  final ReadSpeeds readSpeeds = new ReadSpeeds();
   private final Function<String, TryCheck> lookUpChecks;
 
   private final SigV4 signer;
@@ -75,9 +81,18 @@ public final class S3Transport {
   private final Lateness lateWrites = new Lateness();
   private volatile DiskSeen disk = DiskSeen.NOTHING;
 
-  /** One copy of a request. The first is number 1. */
+  /**
+   * One copy of a request. The first is number 1.
+   *
+   * @param unwanted where the copy before it went
+   */
   private record Try(
-      S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
+      S3Request request,
+      Endpoint endpoint,
+      Retries retries,
+      Race race,
+      int number,
+      @Nullable InetSocketAddress unwanted) {}
 
   /** A finished exchange. For a streamed one, the body is still to be read from the reply. */
   public record Answer(Reply reply, String text) {}
@@ -363,7 +378,10 @@ public final class S3Transport {
     int first = Math.floorMod(turn.getAndIncrement(), endpoints.size());
     for (int i = 0; i < endpoints.size() - 1; i++) {
       Endpoint candidate = endpoints.get((first + i) % endpoints.size());
-      if (candidate.hasIdle() && candidate.avoidForNanos() == 0 && !candidate.equals(unwanted)) {
+      if (candidate.hasIdle()
+          && candidate.avoidForNanos() == 0
+          && !candidate.lags()
+          && !candidate.equals(unwanted)) {
         turn.addAndGet(i);
         return candidate;
       }
@@ -378,7 +396,9 @@ public final class S3Transport {
     for (int i = 0; i < endpoints.size() && bestWait > 0; i++) {
       Endpoint candidate = endpoints.get((first + i) % endpoints.size());
       // Asking the same node twice is better than waiting for one that is down.
-      long wait = candidate.rank() + (candidate.equals(unwanted) ? 1 : 0);
+      long wait =
+          2 * (candidate.rank() + (candidate.equals(unwanted) ? 1 : 0))
+              + (candidate.lags() ? 1 : 0);
       if (wait < bestWait) {
         best = candidate;
         bestWait = wait;
@@ -392,7 +412,7 @@ public final class S3Transport {
   private Reply race(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     Race race = new Race();
     try {
-      race.finish(exchange(new Try(request, endpoint, retries, race, 1)));
+      race.finish(exchange(new Try(request, endpoint, retries, race, 1, null)));
     } catch (IOException e) {
       if (race.end() == null) {
         throw e;
@@ -406,14 +426,21 @@ public final class S3Transport {
   }
 
   /** Only a success can win from here. The first copy reports failures, and retries. */
-  private void repeat(Try late) {
+  private void repeat(Try late, HttpConnection lateOn) {
     Endpoint endpoint = choose(late.endpoint());
     // One name may stand for many machines, of which only the first copy's is in trouble.
-    endpoint.turnToNextAddress();
-    Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
+    Try copy =
+        new Try(
+            late.request(),
+            endpoint,
+            newRetries(),
+            late.race(),
+            late.number() + 1,
+            lateOn.address());
     try {
       Reply reply = exchange(copy);
       if (reply.status / 100 == 2 || copy.request().wasTaken(reply.status)) {
+        late.endpoint().lagged(lateOn);
         copy.race().finish(reply);
       } else {
         reply.connection.close();
@@ -424,11 +451,7 @@ public final class S3Transport {
   }
 
   private Reply exchange(Try attempt) throws IOException {
-    // A delete that meets a closed connection is in doubt, which bars its names.
-    HttpConnection idle =
-        attempt.request().isDelete()
-            ? attempt.endpoint().takeRecent()
-            : attempt.endpoint().takeIdle();
+    HttpConnection idle = idleFor(attempt);
     if (idle != null) {
       try {
         return exchangeOn(idle, attempt);
@@ -439,7 +462,17 @@ public final class S3Transport {
         }
       }
     }
-    return exchangeOn(dialer.connect(attempt.endpoint(), attempt.retries()), attempt);
+    return exchangeOn(
+        dialer.connect(attempt.endpoint(), attempt.retries(), attempt.unwanted()), attempt);
+  }
+
+  private static @Nullable HttpConnection idleFor(Try attempt) {
+    Endpoint endpoint = attempt.endpoint();
+    if (attempt.unwanted() != null) {
+      return endpoint.takeIdleAvoiding(attempt.unwanted());
+    }
+    // A delete that meets a closed connection is in doubt, which bars its names.
+    return attempt.request().isDelete() ? endpoint.takeRecent() : endpoint.takeIdle();
   }
 
   private Reply exchangeOn(HttpConnection connection, Try attempt) throws IOException {
@@ -458,7 +491,7 @@ public final class S3Transport {
       connection.setReadTimeout(
           stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
       long beganNanos = System.nanoTime();
-      LateWrite asked = lateWrite(attempt);
+      LateWrite asked = lateWrite(attempt, connection);
       HttpConnection.Alarm hung =
           asked == null
               ? null
@@ -472,11 +505,17 @@ public final class S3Transport {
         return earlyRefusal(endpoint, connection, cut);
       }
       Reply reply = awaitReply(connection, attempt, lastMillis, asked);
+      long tookMillis = (System.nanoTime() - beganNanos) / 1_000_000;
       if (asked != null && reply.status / 100 == 2) {
-        usualWrites.wrote(request.bodyLength, (System.nanoTime() - beganNanos) / 1_000_000);
+        usualWrites.wrote(request.bodyLength, tookMillis);
+      } else if (request.isRead() && !request.key.isEmpty() && tookMillis > LAGGING_MILLIS) {
+        endpoint.lagged(connection);
       }
       return reply;
     } catch (IOException | RuntimeException e) {
+      if (e instanceof SocketTimeoutException) {
+        endpoint.lagged(connection);
+      }
       connection.close();
       throw e;
     }
@@ -512,7 +551,7 @@ public final class S3Transport {
         asked.begin(dueNanos + lateMillis * 1_000_000);
       }
     } else if (mayCopy(attempt) && !connection.awaitByte(drainMillis + lateMillis)) {
-      var _ = startCopy(attempt, lateness);
+      var _ = startCopy(attempt, connection, lateness);
     }
     Reply reply = new Reply(attempt.endpoint(), connection, request.method.equals("HEAD"));
     if (races) {
@@ -523,7 +562,7 @@ public final class S3Transport {
   }
 
   /** Null unless the store is to be asked about this try if it is late. */
-  private @Nullable LateWrite lateWrite(Try attempt) {
+  private @Nullable LateWrite lateWrite(Try attempt, HttpConnection connection) {
     S3Request request = attempt.request();
     // A part that is found after a failure may be the earlier try's, while this one still arrives.
     boolean ambiguous = !request.createsOnly() && attempt.retries().failures() > 0;
@@ -535,7 +574,7 @@ public final class S3Transport {
         request.inquiry,
         attempt.race(),
         question -> callOnce(choose(attempt.endpoint()), question, newRetries()),
-        () -> mayCopy(attempt) ? startCopy(attempt, lateWrites) : cutOff(attempt),
+        () -> mayCopy(attempt) ? startCopy(attempt, connection, lateWrites) : cutOff(attempt),
         attempt.retries().stallMillis());
   }
 
@@ -552,10 +591,10 @@ public final class S3Transport {
   }
 
   /** Returns false if the ration of copies is spent. */
-  private boolean startCopy(Try late, Lateness lateness) {
+  private boolean startCopy(Try late, HttpConnection lateOn, Lateness lateness) {
     boolean allowed = !late.race().isOver() && lateness.mayRepeat();
     if (allowed) {
-      Watchdog.start("storage-repeat", () -> repeat(late));
+      Watchdog.start("storage-repeat", () -> repeat(late, lateOn));
     }
     return allowed;
   }
@@ -566,6 +605,11 @@ public final class S3Transport {
         && !reply.connection.awaitByte(
             lateReads.limitMillis(System.nanoTime()) + SlowTransfers.PAUSE_MILLIS)
         && lateReads.mayRepeat();
+  }
+
+  /** Spends one second request on the rest of a reply that lags, if one is left. */
+  boolean mayAskElsewhere() {
+    return lateReads.mayRepeat();
   }
 
   /** A server may refuse a request by its headers, and hang up on the body. */

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -301,13 +302,12 @@ class LateAnswersTest {
       var dead = (InetSocketAddress) refusing.getLocalSocketAddress();
       Endpoint endpoint = new Endpoint(settings.endpoints().getFirst());
       for (int turn = 0; turn < 3; turn++) {
-        endpoint.addressTurn = turn;
-        List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
+        List<InetSocketAddress> addresses = new ArrayList<>(List.of(dead, dead));
+        addresses.add(turn, server.getAddress());
         try (Socket socket =
             new EndpointDialer(settings.tls(), null, 1, true)
                 .reach(endpoint, addresses, new Retries(PATIENCE.stall(), PATIENCE.total()))) {
           assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
-          assertThat(endpoint.addressTurn % 3).isOne();
         }
       }
     }
