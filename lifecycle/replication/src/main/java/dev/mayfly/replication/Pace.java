@@ -20,7 +20,7 @@ final class Pace {
 
   private static final int LEAST_TRIALS = 3;
 
-  /** Between two trials. */
+  /** A trial sleeps for about this long in all. */
   static final long PAUSE_MS = 400;
 
   /** A small statement takes about ten commits, so less than this is not worth an election. */
@@ -29,7 +29,7 @@ final class Pace {
   /** A successor must be this many times as fast. */
   private static final int ADVANTAGE = 4;
 
-  /** This is reported even if no other member is faster. */
+  /** A disk that takes this long is reported even if no other member is faster. */
   private static final long VERY_SLOW_MS = 250;
 
   private static final long FIRST_REST_MS = 60_000;
@@ -61,11 +61,11 @@ final class Pace {
     }
 
     String cause() {
-      if (busy || (diskMs > 2 * cpuMs && diskMs >= linkMs)) {
+      if (busy || (diskMs > cpuMs && diskMs >= linkMs)) {
         return "its disk takes " + seconds(diskMs) + " to sync";
       }
       // A thread that waits for a core also hears late from the disk and the others.
-      return linkMs > 2 * cpuMs
+      return linkMs > cpuMs
           ? "a round trip to the other schedulers takes " + seconds(linkMs)
           : "it waits " + seconds(cpuMs) + " for a core";
     }
@@ -116,7 +116,8 @@ final class Pace {
     Trial latest = trials.getLast();
     long trialMs =
         Math.max(
-            slowQuarter(Trial::ms).ms(), Math.max(latest.ms(), nowMs - latest.endMs() - PAUSE_MS));
+            slowQuarter(Trial::ms).ms(),
+            Math.max(latest.ms(), nowMs - latest.endMs() - 3 * PAUSE_MS / 2));
     boolean willing = fit && settled && reviewAtMs == NEVER && nowMs >= restsUntilMs;
     return new Standing(slowQuarter(Trial::diskMs).diskMs(), trialMs, willing, lastIndex);
   }
@@ -138,8 +139,9 @@ final class Pace {
 
   /** What makes it slow, if it is much slower than another member or very slow. */
   synchronized Optional<String> slowness(Map<String, Standing> others) {
-    return faultMs() >= VERY_SLOW_MS || others.values().stream().anyMatch(this::isOutpacedBy)
-        ? Optional.of(fastQuarter().cause())
+    boolean slowDisk = settled && fastQuarter(Trial::diskMs).diskMs() >= VERY_SLOW_MS;
+    return slowDisk || others.values().stream().anyMatch(this::isOutpacedBy)
+        ? Optional.of(fastQuarter(Trial::faultMs).cause())
         : Optional.empty();
   }
 
@@ -149,11 +151,11 @@ final class Pace {
 
   /** What three quarters of its recent trials took at least. */
   private long faultMs() {
-    return settled ? fastQuarter().faultMs() : 0;
+    return settled ? fastQuarter(Trial::faultMs).faultMs() : 0;
   }
 
-  private Trial fastQuarter() {
-    return ranked(Trial::faultMs, (trials.size() - 1) / 4);
+  private Trial fastQuarter(ToLongFunction<Trial> time) {
+    return ranked(time, (trials.size() - 1) / 4);
   }
 
   private Trial slowQuarter(ToLongFunction<Trial> time) {

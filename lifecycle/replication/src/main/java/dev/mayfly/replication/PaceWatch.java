@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,11 @@ final class PaceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PaceWatch.class);
   private static final Duration PAUSE = Duration.ofMillis(Pace.PAUSE_MS);
 
-  /** A starved thread is often woken at once, so it must also compute for about one time slice. */
-  private static final Duration WORK = Duration.ofMillis(4);
+  /** A commit passes through about this many threads, each of which must get a core. */
+  private static final int NAPS = 4;
+
+  /** A starved thread is often woken at once, so it must also compute after each nap. */
+  private static final Duration WORK = Duration.ofMillis(1);
 
   private static final double BUSY_CORES = 0.7;
   private static final Duration REMEMBERED = Duration.ofHours(1);
@@ -40,8 +45,6 @@ final class PaceWatch implements AutoCloseable {
   private final BooleanSupplier fit;
   private final Quorum quorum;
   private final List<Rival> rivals;
-  private long sleptAtMs = nowMs();
-  private long usedNanos = process.getProcessCpuTime();
   private volatile boolean handingOver;
   private volatile @Nullable String slowness;
   private volatile @Nullable HandOver last;
@@ -69,7 +72,7 @@ final class PaceWatch implements AutoCloseable {
 
   void start() {
     rivals.forEach(rival -> rival.start(PAUSE));
-    trials.start("log-trials", PAUSE, this::step);
+    trials.start("log-trials", Duration.ZERO, this::step);
   }
 
   private void step() {
@@ -81,14 +84,14 @@ final class PaceWatch implements AutoCloseable {
       pace.successor(nowMs(), standings(Rival.Heard::caughtUp))
           .ifPresent(successor -> handOver(term, successor, cause.get()));
     }
-    sleptAtMs = nowMs();
-    usedNanos = process.getProcessCpuTime();
   }
 
   private Pace.Trial trial() {
-    long until = threads.getCurrentThreadCpuTime() + WORK.toNanos();
-    while (threads.isThreadCpuTimeEnabled() && threads.getCurrentThreadCpuTime() < until) {
-      Thread.onSpinWait();
+    long beganMs = nowMs();
+    long usedNanos = process.getProcessCpuTime();
+    long lateNanos = 0;
+    for (int i = 0; i < NAPS; i++) {
+      lateNanos += nap();
     }
     long computedAtMs = nowMs();
     stalls.probeDisk();
@@ -103,11 +106,24 @@ final class PaceWatch implements AutoCloseable {
             .findFirst();
     return new Pace.Trial(
         endMs,
-        Math.max(0, computedAtMs - sleptAtMs - PAUSE.plus(WORK).toMillis()),
+        Duration.ofNanos(lateNanos).toMillis(),
         endMs - computedAtMs,
         decisive.map(Rival.Heard::tripMs).orElse(0L),
         decisive.map(each -> each.standing().diskMs()).orElse(0L),
-        (double) usedMs > BUSY_CORES * (double) (endMs - sleptAtMs));
+        (double) usedMs > BUSY_CORES * (double) (endMs - beganMs));
+  }
+
+  /** Returns how late it ended. Its length is random, so it keeps in step with no throttle. */
+  private long nap() {
+    long usual = PAUSE.dividedBy(NAPS).toNanos();
+    long nanos = ThreadLocalRandom.current().nextLong(usual / 2, usual * 3 / 2);
+    long due = System.nanoTime() + nanos + WORK.toNanos();
+    LockSupport.parkNanos(nanos);
+    long until = threads.getCurrentThreadCpuTime() + WORK.toNanos();
+    while (threads.isThreadCpuTimeEnabled() && threads.getCurrentThreadCpuTime() < until) {
+      Thread.onSpinWait();
+    }
+    return Math.max(0, System.nanoTime() - due);
   }
 
   private Map<String, Standing> standings(Predicate<Rival.Heard> counts) {
