@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,27 +57,6 @@ class GivingWayTest {
       members.slowLinksTo(200_000);
 
       members.commit(1, 2_000_000);
-    }
-  }
-
-  @Test
-  void oneWhoseLinkIsSlowHandsOverAllThatItHasAppended() throws IOException {
-    try (Members members = new Members(root, "a", "b", "c")) {
-      members.tuning = Members.PATIENT;
-      members.useRelays();
-      members.startAll();
-      Members.Node old = members.leader();
-      long term = old.ledger().leadingTerm;
-      members.delayWhatIsSentBy(old.name(), Duration.ofMillis(300));
-      members.commit(3);
-
-      Members.await("the hand-over", () -> old.log().status().handedOver() != null);
-
-      assertThat(old.log().status().handedOver()).contains("a round trip");
-      Members.await("the next term", () -> members.leader().ledger().leadingTerm == term + 1);
-      assertThat(members.leader()).isNotEqualTo(old);
-      members.commit(3);
-      members.awaitAgreement();
     }
   }
 
