@@ -25,6 +25,7 @@ import dev.mayfly.cli.operate.MemberCommand;
 import dev.mayfly.cli.operate.NodesCommand;
 import dev.mayfly.cli.operate.PrepareCommand;
 import dev.mayfly.cli.operate.RoleCommand;
+import dev.mayfly.cli.operate.SettleCommand;
 import dev.mayfly.cli.operate.SpendingCommand;
 import dev.mayfly.cli.operate.StartCommand;
 import dev.mayfly.cli.operate.StopCommand;
@@ -173,6 +174,7 @@ public final class Main {
     commands.put("drain", DrainCommand.class);
     commands.put("level", LevelCommand.class);
     commands.put("accept-loss", AcceptLossCommand.class);
+    commands.put("settle", SettleCommand.class);
     commands.put("init", InitCommand.class);
     commands.put("create-bucket", CreateBucketCommand.class);
     commands.put("prepare", PrepareCommand.class);

@@ -7,6 +7,7 @@ import dev.mayfly.simulation.client.Reader;
 import dev.mayfly.simulation.client.Statement;
 import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.outside.OutsideRun;
 import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.scheduler.Interruptions;
 import dev.mayfly.simulation.scheduler.ManyDisks;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   /** From this seed on, clients send statements about tables, and not jobs with output paths. */
   public static final long FIRST_SEED_WITH_TABLES = 1_000_000_000;
+
+  /** From this one on, they load a table of another catalog. */
+  public static final long FIRST_SEED_OUTSIDE = 2_000_000_000;
 
   private static final Duration PATIENCE = Duration.ofMinutes(20);
   private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -75,7 +79,11 @@ public final class Simulation {
     World world = new World(seed, trace);
     Result.Breach breach = null;
     try {
-      new Simulation(world).run(seed >= FIRST_SEED_WITH_TABLES);
+      if (seed >= FIRST_SEED_OUTSIDE) {
+        new OutsideRun(world, Conditions.draw(world).settings()).run();
+      } else {
+        new Simulation(world).run(seed >= FIRST_SEED_WITH_TABLES);
+      }
     } catch (Violation violation) {
       breach = new Result.Breach(violation.invariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException thrown) {

@@ -9,10 +9,10 @@ import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.core.Effect;
 
 /** Log records in a line each. */
-final class Trace {
+public final class Trace {
   private Trace() {}
 
-  static String of(Effect.Applied applied) {
+  public static String of(Effect.Applied applied) {
     LogRecord record = applied.record();
     String detail =
         switch (record.getChangeCase()) {

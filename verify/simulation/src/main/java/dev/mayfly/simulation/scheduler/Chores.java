@@ -42,7 +42,7 @@ public final class Chores {
     storage = new StorageClient(world, node, Fault.LATE_CHORE, LATEST_MS);
   }
 
-  void start(Effect.StorageWork work, Consumer<Event.ChoreResult> ended) {
+  public void start(Effect.StorageWork work, Consumer<Event.ChoreResult> ended) {
     Runnable failed = () -> ended.accept(new Event.Failed("storage failed"));
     if (writes(work)) {
       AtomicReference<Event.ChoreResult> result = new AtomicReference<>();

@@ -435,6 +435,9 @@ public final class Transactions {
       List<Job> keyless = List.copyOf(awaitingOutcome);
       awaitingOutcome.clear();
       keyless.forEach(this::begin);
+    } else if (step.hasSettle() && job != null && !admitted.contains(job)) {
+      // It was sealed when this leader inherited it, and may now run again.
+      begin(job);
     } else if (step.hasBase() && job != null) {
       proceed.accept(job);
     }
