@@ -142,4 +142,9 @@ public record StorageSettings(
   public StorageSettings withEndpoint(URI node) {
     return new StorageSettings(List.of(node), bucket, region, credentials, proxy, tls, kind, clock);
   }
+
+  /** The bucket of which this one has the name of a scratch bucket, or else itself. */
+  public static String withoutScratchSuffix(String bucket) {
+    return bucket.replaceFirst("-scratch-[0-9]+$", "");
+  }
 }

@@ -138,7 +138,11 @@ public final class S3Store implements RemoteStore {
 
   @Override
   public long sentBytes() {
-    return transport.sentBytes();
+    long sent = transport.sentBytes();
+    for (S3Store other : others.values()) {
+      sent += other.sentBytes();
+    }
+    return sent;
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.minio.KeyRefusals;
 import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
@@ -60,8 +61,10 @@ public final class StoredOutputs {
     }
   }
 
+  /** Scratch buckets count, even those that the cluster has yet to be given. */
   public boolean isOwnBucket(String name) {
-    return store.bucket(name).equals(store);
+    return store.bucket(name).equals(store)
+        || store.bucket(StorageSettings.withoutScratchSuffix(name)).equals(store);
   }
 
   /** Returns the newest version at a path. */
