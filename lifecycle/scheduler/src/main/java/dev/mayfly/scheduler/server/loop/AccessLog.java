@@ -10,6 +10,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.SettleRequest;
 import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.proto.UserRecord;
 import dev.mayfly.proto.WriteSpec;
@@ -96,6 +97,15 @@ public final class AccessLog {
                 .put("id", user.getId())
                 .put("standing", user.getRemoved() ? "REMOVED" : user.getTrust().name()));
       }
+    } else if (!record.getCatalog().getSettle().getDecidedBy().isEmpty()) {
+      SettleRequest step = record.getCatalog().getSettle();
+      add(
+          line("settle", record.getAtMs())
+              .put("user", step.getDecidedBy())
+              .put("request", step.getName())
+              .put(
+                  "verdict",
+                  step.getAdopts() ? "ADOPT" : step.getApplied() ? "APPLIED" : "NOT_APPLIED"));
     } else if (record.getVouch().hasAcceptLoss()) {
       add(line("loss", record.getAtMs()));
     }

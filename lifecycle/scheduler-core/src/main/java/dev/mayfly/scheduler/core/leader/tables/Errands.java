@@ -52,7 +52,12 @@ public final class Errands {
   private static final long CHECKED_MS = 10_000;
 
   /** A job's wish for its table's metadata, and what the ledger said when it was made. */
-  private record Look(String id, int epoch, String lastCommit) {}
+  private record Look(String nextCommit, int epoch, String lastCommit) {
+    /** A late report of a look must not pass for one of the request that follows it. */
+    String id() {
+      return "before-" + nextCommit;
+    }
+  }
 
   private final LeaderContext context;
   private final Vouching vouching;
@@ -76,8 +81,8 @@ public final class Errands {
       return true;
     }
     if (catalog().isSettled(table.getUuid()) && !isCurrent(job, looks.get(job))) {
-      String id = job.id() + "-" + Long.toHexString(context.uniqueNumber());
-      looks.put(job, new Look(id, job.epoch(), ledgerOf(table).getLastCommit()));
+      String name = job.id() + "-" + Long.toHexString(context.uniqueNumber());
+      looks.put(job, new Look(name, job.epoch(), ledgerOf(table).getLastCommit()));
       post();
     }
     return false;
@@ -214,7 +219,7 @@ public final class Errands {
                     .setCrc32C(metadata.crc32c()))
             .setProperty(PROPERTY + vouching.cluster())
             .setLastCommit(look.lastCommit())
-            .setNextCommit(look.id());
+            .setNextCommit(look.nextCommit());
     propose(CatalogStep.newBuilder().setJob(job.id()).setBase(base));
   }
 
