@@ -9,7 +9,6 @@ import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.StatementTry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,15 +54,9 @@ final class Adoptions {
   private Duration make(DueTry due) {
     try {
       SignedIn user = cluster.actingFor(due.token()).api().me();
-      Optional<PlanAnswer> answer = Optional.empty();
-      while (answer.isEmpty()) {
-        answer =
-            planners.answer(
-                user.name(),
-                "after " + due.after(),
-                () -> new PlannerTask.NextTry(due.token(), user, due.after()));
-      }
-      if (answer.get() instanceof PlanAnswer.Failed(StatementError error)) {
+      var task = new PlannerTask.NextTry(due.token(), user, due.after());
+      if (planners.await("after " + due.after(), task)
+          instanceof PlanAnswer.Failed(StatementError error)) {
         LOG.info("the try after job {} is left to its sender: {}", due, error.name());
         return REST;
       }

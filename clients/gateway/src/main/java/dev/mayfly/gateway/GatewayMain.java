@@ -133,7 +133,8 @@ public final class GatewayMain {
             cluster.own(),
             resultLifetime,
             new Adoptions(cluster, planning),
-            new OutsideErrands(cluster.own(), courier))
+            new OutsideErrands(cluster.own(), courier),
+            new Tending(cluster, planning))
         .start();
     return server;
   }

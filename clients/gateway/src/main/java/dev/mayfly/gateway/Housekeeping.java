@@ -20,7 +20,11 @@ import org.slf4j.LoggerFactory;
  * whichever gateway made it.
  */
 record Housekeeping(
-    MayflyClient client, Duration resultLifetime, Adoptions adoptions, OutsideErrands errands) {
+    MayflyClient client,
+    Duration resultLifetime,
+    Adoptions adoptions,
+    OutsideErrands errands,
+    Tending tending) {
   private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
   private static final Duration CALL_EVERY = Duration.ofSeconds(5);
   private static final Duration ADOPT_EVERY = Duration.ofSeconds(1);
@@ -39,6 +43,7 @@ record Housekeeping(
     repeat("call the leader", CALL_EVERY, () -> client.api().cluster());
     repeat("ask for tries that are due", ADOPT_EVERY, adoptions::takeUp);
     repeat("ask for work at other catalogs", ASK_AGAIN, errands::serve);
+    repeat("ask for the tables that declare upkeep", Tending.EVERY, tending::lookAtTables);
     repeat("delete what has expired", resultLifetime.dividedBy(10), this::sweep);
     repeat(
         "drop the answers that have expired",

@@ -16,6 +16,7 @@ import dev.mayfly.tables.commit.SameRows;
 import dev.mayfly.tables.load.LoadChoice;
 import dev.mayfly.tables.load.LoadRecord;
 import dev.mayfly.tables.load.LoadsTable;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
@@ -220,6 +221,11 @@ public final class Table implements Snapshots {
   /** The bytes of its head, whose key must end in {@code .metadata.json}. */
   public byte[] metadata() {
     return Draft.json(metadata);
+  }
+
+  /** How that key must end for the table to get the upkeep that it declares. */
+  public String headExtension() {
+    return DeclaredUpkeep.extensionOf(metadata);
   }
 
   /** What asks a REST catalog for a table of this definition, with more properties. */

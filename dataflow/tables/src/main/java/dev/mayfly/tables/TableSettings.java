@@ -1,6 +1,7 @@
 package dev.mayfly.tables;
 
 import dev.mayfly.formats.parquet.PageCodec;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,8 @@ public final class TableSettings {
     VALUES.put(
         CODEC,
         Stream.of(PageCodec.values()).map(codec -> codec.name().toLowerCase(Locale.ROOT)).toList());
+    VALUES.put(DeclaredUpkeep.COMPACTION, List.of("false", "true"));
+    VALUES.put(DeclaredUpkeep.RETENTION, List.of(DeclaredUpkeep.FOREVER));
     for (RowChange change : RowChange.values()) {
       VALUES.put(change.property(), List.of(RowChange.COPY_ON_WRITE, RowChange.MERGE_ON_READ));
     }
@@ -38,10 +41,22 @@ public final class TableSettings {
     return VALUES.getOrDefault(property, List.of());
   }
 
+  /** A retention may also be any age. */
+  public static boolean allows(String property, String value) {
+    return valuesOf(property).contains(value)
+        || (property.equals(DeclaredUpkeep.RETENTION)
+            && DeclaredUpkeep.retentionOf(value).isPresent());
+  }
+
   /** The settings among a table's properties, but for those that change nothing. */
   static Map<String, String> of(Map<String, String> properties) {
     Map<String, String> settings = new TreeMap<>(properties);
-    settings.entrySet().removeIf(each -> valuesOf(each.getKey()).indexOf(each.getValue()) < 1);
+    settings
+        .entrySet()
+        .removeIf(
+            each ->
+                !allows(each.getKey(), each.getValue())
+                    || valuesOf(each.getKey()).indexOf(each.getValue()) == 0);
     return settings;
   }
 

@@ -14,21 +14,27 @@ import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.CompactionCommit;
 import dev.mayfly.tables.commit.ExpiryCommit;
 import dev.mayfly.tables.commit.Retention;
+import dev.mayfly.tables.commit.StayingSnapshots;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.Rewriting;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 
 /** Plans the jobs that tidy a table, and change none of its rows. */
 public final class Upkeep {
@@ -36,7 +42,48 @@ public final class Upkeep {
   /** Files get no smaller than this, however many slots idle. */
   private static final long LEAST_PIECE_BYTES = 64 << 20;
 
+  /** Upkeep that nobody waits for writes a file again only if it gains at least so much. */
+  private static final long TINY_BYTES = 32 << 20;
+
+  private static final int LEAST_FILES_SAVED = 8;
+  private static final int ROWS_PER_HIDDEN = 10;
+
+  /** An expiry holds up writers, so a table has at most so many in the span of its retention. */
+  private static final int EXPIRIES_PER_RETENTION = 10;
+
   private Upkeep() {}
+
+  /** The next job of the upkeep that a table declares, if any is worth its cost by now. */
+  public static Optional<TaskGraph> due(Table table, Instant now, Catalog catalog)
+      throws IOException {
+    DeclaredUpkeep declared = DeclaredUpkeep.of(table.metadata.properties());
+    Duration age = declared.retention().orElse(null);
+    if (age != null
+        && hasSnapshotPast(age.plus(age.dividedBy(EXPIRIES_PER_RETENTION)), table, now)) {
+      return Optional.of(expire(table, Retention.declared(age), catalog));
+    } else if (!declared.compacts()) {
+      return Optional.empty();
+    }
+    Rewriting rewriting = rewritingOf(table, catalog);
+    Predicate<FoundFile> isHollow =
+        each ->
+            ROWS_PER_HIDDEN * each.file().hiddenRows()
+                >= Math.max(1, each.file().data().recordCount());
+    return compaction(
+        table,
+        List.of(Wanted.EVERYTHING),
+        isHollow.or(each -> each.input().size() < TINY_BYTES).and(each -> isInPlace(each, table)),
+        files ->
+            files.stream().anyMatch(isHollow)
+                || files.size() - rewriting.mostPieces(inputsOf(files)) >= LEAST_FILES_SAVED,
+        catalog);
+  }
+
+  private static boolean hasSnapshotPast(Duration age, Table table, Instant now) {
+    TableMetadata whole = table.withHistory().metadata;
+    Set<Long> staying = StayingSnapshots.of(Retention.declared(age), whole, now.toEpochMilli());
+    return !whole.snapshots().stream().allMatch(each -> staying.contains(each.snapshotId()));
+  }
 
   /**
    * The job that takes away a table's other snapshots, and releases what only they need. If it
@@ -84,17 +131,29 @@ public final class Upkeep {
                 || (rewriting.layout().orderId() != 0
                     && !Objects.equals(
                         each.file().data().sortOrderId(), rewriting.layout().orderId()));
+    return compaction(
+        table,
+        wanted,
+        isOutdated.or(each -> each.input().size() < smallBytes),
+        files ->
+            files.stream().anyMatch(isOutdated)
+                || files.size() > rewriting.mostPieces(inputsOf(files)),
+        catalog);
+  }
+
+  /** Writes again the candidates of each partition in which they would gain together. */
+  private static Optional<TaskGraph> compaction(
+      Table table,
+      List<Wanted> wanted,
+      Predicate<FoundFile> isCandidate,
+      Predicate<List<FoundFile>> gain,
+      Catalog catalog)
+      throws IOException {
     List<FoundFile> chosen =
-        byPartition(
-                FoundFile.in(table, wanted).stream()
-                    .filter(isOutdated.or(each -> each.input().size() < smallBytes))
-                    .toList())
+        byPartition(FoundFile.in(table, wanted).stream().filter(isCandidate).toList())
             .values()
             .stream()
-            .filter(
-                files ->
-                    files.stream().anyMatch(isOutdated)
-                        || files.size() > rewriting.mostPieces(inputsOf(files)))
+            .filter(gain)
             .flatMap(List::stream)
             .toList();
     return chosen.isEmpty()

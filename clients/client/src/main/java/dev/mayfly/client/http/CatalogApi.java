@@ -16,6 +16,7 @@ import dev.mayfly.scheduler.api.catalog.Errand;
 import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import dev.mayfly.scheduler.api.catalog.SendNotes;
+import dev.mayfly.scheduler.api.catalog.TendedTable;
 import dev.mayfly.scheduler.api.catalog.Unsettled;
 import java.io.IOException;
 import java.time.Duration;
@@ -91,6 +92,11 @@ public final class CatalogApi {
     return leader
         .call(Request.write("POST", "/v1/catalog/key", question))
         .as(CommitKeyStatus.class);
+  }
+
+  /** For a gateway: the tables whose upkeep it is to look at. */
+  public List<TendedTable> tended() throws IOException {
+    return List.of(leader.call(Request.get("/v1/tended-tables")).as(TendedTable[].class));
   }
 
   /** For a gateway: waits a moment for work at other catalogs. */

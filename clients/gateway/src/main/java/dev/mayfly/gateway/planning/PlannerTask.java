@@ -2,10 +2,12 @@ package dev.mayfly.gateway.planning;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.catalog.TendedTable;
 
 /** What a planner is given. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface PlannerTask permits PlanRequest, PlannerTask.FirstTry, PlannerTask.NextTry {
+public sealed interface PlannerTask
+    permits PlanRequest, PlannerTask.FirstTry, PlannerTask.NextTry, PlannerTask.Upkeep {
   String token();
 
   SignedIn user();
@@ -16,6 +18,19 @@ public sealed interface PlannerTask permits PlanRequest, PlannerTask.FirstTry, P
     @Override
     public String toString() {
       return "a command's statement";
+    }
+  }
+
+  /** Whatever is due of the upkeep that a table declares. The user is its owner. */
+  record Upkeep(SignedIn user, TendedTable table) implements PlannerTask {
+    @Override
+    public String token() {
+      return table.token();
+    }
+
+    @Override
+    public String toString() {
+      return "upkeep of " + table;
     }
   }
 

@@ -74,6 +74,15 @@ public final class Planners {
     }
   }
 
+  /** The same for a task that has no client, which waits for as long as it takes. */
+  public PlanAnswer await(String key, PlannerTask task) throws IOException, InterruptedException {
+    Optional<PlanAnswer> answer = Optional.empty();
+    while (answer.isEmpty()) {
+      answer = answer(task.user().name(), key, () -> task);
+    }
+    return answer.get();
+  }
+
   /** Whether a try is being planned here, or its answer waits. */
   public boolean has(String submitKey) {
     return answers.find(submitKey) != null;

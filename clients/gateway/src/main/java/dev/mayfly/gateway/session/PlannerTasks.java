@@ -6,13 +6,24 @@ import dev.mayfly.gateway.planning.PlanRequest;
 import dev.mayfly.gateway.planning.PlannerTask;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.Handover;
+import dev.mayfly.statements.Launch;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.QueryOutput;
+import dev.mayfly.statements.Session;
 import dev.mayfly.statements.StatementDriver;
+import dev.mayfly.statements.Statements;
 import java.io.IOException;
 
 /** What a planner does with each kind of task. */
 public final class PlannerTasks {
+  private static final JobLimits AFTER_OTHER_JOBS = new JobLimits(null, null, -100);
+
   private PlannerTasks() {}
 
   public static PlanAnswer answer(MayflyClient client, PlannerTask task) {
@@ -24,8 +35,22 @@ public final class PlannerTasks {
                   () ->
                       new PlanAnswer.Taken(
                           Handover.decode(first.handover()).orElseThrow().start(client)));
+      case PlannerTask.Upkeep upkeep -> new Failures(task).answerOf(() -> tend(client, upkeep));
       case PlannerTask.NextTry next -> new Failures(task).answerOf(() -> makeTry(client, next));
     };
+  }
+
+  private static PlanAnswer tend(MayflyClient client, PlannerTask.Upkeep task) throws IOException {
+    EntryName table = task.table().name();
+    String sql =
+        "ALTER TABLE %s.%s EXECUTE upkeep"
+            .formatted(Tokens.quoteName(table.schema()), Tokens.quoteName(table.name()));
+    var session = new Session(SqlSettings.DEFAULT, null, AFTER_OTHER_JOBS, task.user().trusted());
+    var launch =
+        new Launch(task.toString(), task.table().key(), null, new QueryOutput.Parquet(""), _ -> {});
+    return new Statements(client).start(sql, session, launch) instanceof Outcome.Change change
+        ? new PlanAnswer.Started(change.job().id(), change.type(), false)
+        : new PlanAnswer.NothingToDo("ALTER TABLE");
   }
 
   private static PlanAnswer makeTry(MayflyClient client, PlannerTask.NextTry task)

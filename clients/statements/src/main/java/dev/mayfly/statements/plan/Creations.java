@@ -97,6 +97,7 @@ final class Creations {
               catalog.define(
                   create.target().name(),
                   TableProperties.of(given)
+                      .withoutUpkeep()
                       .define(columns, create.comment(), Table.SETTINGS_LEVEL));
       return Draft.of(
           catalog
@@ -205,7 +206,7 @@ final class Creations {
   Draft materializedView(Statement.CreateMaterializedView create, Refreshes refreshes)
       throws IOException {
     refuseDeclarations();
-    TableProperties properties = TableProperties.of(create.properties());
+    TableProperties properties = TableProperties.of(create.properties()).withoutUpkeep();
     ParsedQuery query = binder.parse(create.query());
     Vacancy vacancy =
         vacancy(create.target(), EntryKind.MATERIALIZED_VIEW, create.ifExists(), query.tables());

@@ -69,6 +69,6 @@ public record Draft(
   }
 
   static Draft storing(Table table, Function<Head, Write> write) {
-    return storing(new HeadUpload(table.metadata(), "metadata.json"), write);
+    return storing(new HeadUpload(table.metadata(), table.headExtension()), write);
   }
 }

@@ -19,6 +19,7 @@ import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.Retention;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -54,7 +55,7 @@ final class Procedures {
     Identifier procedure = call.procedure();
     // Whether there is anything to compact tells of the rows, so it takes the right to read them.
     List<TableReference> read =
-        procedure.name().equals("optimize")
+        List.of("optimize", "upkeep").contains(procedure.name())
                 || (procedure.name().equals("expire_snapshots") && retention().erases())
             ? chosenRows().tables()
             : List.of();
@@ -66,6 +67,7 @@ final class Procedures {
     Table table = catalog.table(entry);
     return switch (procedure.name()) {
       case "optimize" -> optimize(entry, table);
+      case "upkeep" -> upkeep(entry, table);
       case "expire_snapshots" -> expire(entry, table);
       case "rollback_to_snapshot" -> rollBack(entry, table.withHistory());
       default ->
@@ -80,6 +82,17 @@ final class Procedures {
     long small = amount("file_size_threshold", "100MB", BYTES);
     Plan rows = binder.plans(chosenRows()).findFirst().orElseThrow();
     return Upkeep.optimize(table, rows, small, catalog.storage())
+        .map(job -> Draft.ofRows(Write.commit(entry, List.of()), job))
+        .orElse(Draft.NOTHING);
+  }
+
+  private Draft upkeep(CatalogEntry entry, Table table) throws IOException {
+    if (!call.arguments().isEmpty()) {
+      throw wrong("no arguments, since the table's properties say what it does");
+    }
+    // A read pins the files that the job may write again.
+    var _ = binder.plans(chosenRows()).findFirst();
+    return Upkeep.due(table, Instant.now(), catalog.storage())
         .map(job -> Draft.ofRows(Write.commit(entry, List.of()), job))
         .orElse(Draft.NOTHING);
   }

@@ -8,6 +8,7 @@ import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableSettings;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -58,10 +59,24 @@ record TableProperties(
           "is not supported; a table takes partitioning, sorted_by and compression_codec, and in"
               + " double quotes "
               + String.join(", ", TableSettings.names()));
-    } else if (!allowed.contains(valueOf(setting))) {
-      throw refusal(setting, "can only be " + String.join(" or ", allowed));
+    } else if (!TableSettings.allows(setting.name().name(), valueOf(setting))) {
+      boolean isAge = setting.name().name().equals(DeclaredUpkeep.RETENTION);
+      throw refusal(
+          setting,
+          "can only be "
+              + String.join(" or ", allowed)
+              + (isAge ? " or a whole number of s, m, h or d, such as '7d'" : ""));
     }
     return setting;
+  }
+
+  TableProperties withoutUpkeep() {
+    for (Statement.Property each : settings) {
+      if (DeclaredUpkeep.of(Map.of(each.name().name(), valueOf(each))).isAny()) {
+        throw refusal(each, "is only for Mayfly's own tables");
+      }
+    }
+    return this;
   }
 
   private static String valueOf(Statement.Property setting) {

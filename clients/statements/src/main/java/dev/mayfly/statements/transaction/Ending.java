@@ -89,7 +89,9 @@ final class Ending {
       return write.headed(null);
     }
     HeadUpload head =
-        table == null ? entry.head() : new HeadUpload(table.now().metadata(), "metadata.json");
+        table == null
+            ? entry.head()
+            : new HeadUpload(table.now().metadata(), table.now().headExtension());
     if (head == null) {
       return write;
     }

@@ -10,11 +10,13 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.Upkeep;
 import dev.mayfly.tables.commit.Retention;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +57,52 @@ class UpkeepTest {
     lake.insert("t", "VALUES (5, 1), (6, 2), (7, 3)");
   }
 
+  private void ageByAMonth() throws IOException {
+    String aged =
+        Pattern.compile("(?<=-ms\":)\\d{13}")
+            .matcher(lake.text(lake.head("t").key()))
+            .replaceAll(
+                time ->
+                    Long.toString(Long.parseLong(time.group()) - Duration.ofDays(30).toMillis()));
+    lake.store("t", aged.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private Optional<TaskGraph> due() throws IOException {
+    return Upkeep.due(lake.table("t"), Instant.now(), lake.tester.catalog());
+  }
+
+  private void declare(String retention) throws IOException {
+    lake.alter("t", new TableChange.SetProperty(DeclaredUpkeep.RETENTION, retention));
+  }
+
+  @Test
+  void aDeclaredRetentionKeepsWhatWasCurrentWithinItHoweverOld() throws IOException {
+    createWithSixFiles();
+    declare("7d");
+    ageByAMonth();
+    lake.commit("t", lake.deleting("t", "id > 0"));
+
+    lake.commit("t", due().orElseThrow());
+
+    Table table = lake.table("t");
+    assertThat(table.versionAt(Instant.now().minus(Duration.ofDays(6)))).isPresent();
+    assertThat(lake.owned).filteredOn(key -> key.endsWith(".parquet")).hasSize(6);
+    assertThat(due()).isEmpty();
+  }
+
+  @Test
+  void anExpiryDoesNotCommitOnceItsRetentionHasBeenRaised() throws IOException {
+    createWithSixFiles();
+    ageByAMonth();
+    assertThat(due()).isEmpty();
+    declare("7d");
+    TaskGraph planned = due().orElseThrow();
+    declare("90d");
+
+    assertThat(lake.attempt("t", planned)).isInstanceOf(TableCommit.Conflict.class);
+    assertThat(due()).isEmpty();
+  }
+
   @Test
   void theExpiryThatRenewsDeletionsKeepsAnOldSnapshotThatWasRolledBack() throws IOException {
     createWithSixFiles();
@@ -65,13 +113,7 @@ class UpkeepTest {
             .findFirst()
             .orElseThrow();
     lake.rollBack("t", Long.parseLong(first.group(1)));
-    String aged =
-        Pattern.compile("(?<=-ms\":)\\d{13}")
-            .matcher(lake.text(lake.head("t").key()))
-            .replaceAll(
-                time ->
-                    Long.toString(Long.parseLong(time.group()) - Duration.ofDays(30).toMillis()));
-    lake.store("t", aged.getBytes(StandardCharsets.ISO_8859_1));
+    ageByAMonth();
     List<String> files = lake.owned.stream().filter(key -> key.endsWith(".parquet")).toList();
 
     lake.commit("t", lake.expiring("t", Retention.ALL));

@@ -5,6 +5,7 @@ import dev.mayfly.api.task.ReleaseLists;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.load.LoadRecord;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.TableFile;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -66,6 +68,11 @@ final class Expiry {
       storage = next.storage();
       head = next.dated(next.earliestMs());
     }
+    Optional<Duration> declared = DeclaredUpkeep.of(head.properties()).retention();
+    if (commit.retention().declared() && !declared.equals(Optional.of(commit.retention().age()))) {
+      return new TableCommit.Conflict(
+          "while the statement ran, the retention of " + commit.table() + " was changed");
+    }
     long hidden = TableFile.hiddenRowsIn(head.currentSnapshot());
     if (hidden > 0 && commit.retention().erases()) {
       return new TableCommit.Conflict(
@@ -94,7 +101,8 @@ final class Expiry {
 
     Set<String> released = new HashSet<>(History.archivesOf(head));
     Expiry expiry = new Expiry(History.whole(head, storage), storage);
-    Set<Long> staying = expiry.staying(retention, base.nowMs());
+    // Ages go by the clock that dates commits, since this machine's may be wrong.
+    Set<Long> staying = StayingSnapshots.of(retention, expiry.table, base.nowMs());
     TableMetadata next = expiry.expire(staying, released);
     released.removeIf(storage::hasWritten);
     ReleaseLists lists = new ReleaseLists(context);
@@ -197,24 +205,6 @@ final class Expiry {
       }
     }
     released.addAll(filesOnlyIn(List.copyOf(lastToHaveFiles), List.copyOf(needed)));
-  }
-
-  /** Ages go by the clock that dates commits, since this machine's may be wrong. */
-  private Set<Long> staying(Retention retention, long nowMs) {
-    Set<Long> staying = new HashSet<>();
-    if (table.currentSnapshot() != null) {
-      SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot).stream()
-          .limit(retention.last())
-          .forEach(staying::add);
-    }
-    for (Snapshot snapshot : table.snapshots()) {
-      // A snapshot can be dated ahead, and an age of zero must still keep nothing.
-      Duration age = Duration.ofMillis(Math.max(0, nowMs - snapshot.timestampMillis()));
-      if (age.compareTo(retention.age()) < 0) {
-        staying.add(snapshot.snapshotId());
-      }
-    }
-    return staying;
   }
 
   private record Listed(Snapshot snapshot, List<ManifestFile> manifests) {}

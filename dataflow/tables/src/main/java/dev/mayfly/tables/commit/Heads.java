@@ -3,6 +3,7 @@ package dev.mayfly.tables.commit;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.metadata.DeclaredUpkeep;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
@@ -28,7 +29,7 @@ public final class Heads {
       TaskContext context, MetadataFiles storage, TableMetadata table, List<String> added)
       throws IOException {
     TableMetadata shortened = History.shortened(table, storage);
-    ObjectWriter head = context.createSegment("metadata.json");
+    ObjectWriter head = context.createSegment(DeclaredUpkeep.extensionOf(table));
     head.write(Draft.json(shortened));
     Stream<String> archive = History.archivesOf(shortened).stream().filter(storage::hasWritten);
     return new TableCommit.NewHead(

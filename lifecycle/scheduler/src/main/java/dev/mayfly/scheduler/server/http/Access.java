@@ -32,7 +32,7 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
 
   private static final Pattern HOUSEKEEPING =
       Pattern.compile(
-          "GET /v1/(cluster|vouch|due-tries|errands)|POST"
+          "GET /v1/(cluster|vouch|due-tries|tended-tables|errands)|POST"
               + " /v1/(outputs/prune|answers/expire|errands)");
 
   /** A route that is not named here is closed to an untrusted token. */

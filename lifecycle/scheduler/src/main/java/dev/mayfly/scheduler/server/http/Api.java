@@ -154,6 +154,10 @@ public final class Api implements RequestHandler, AutoCloseable {
                 ReserveRequest.MOST_BYTES,
                 onLeader(statements::failedSend)),
             new Route("GET /v1/due-tries", 0, onLeader(dueTries::list)),
+            new Route(
+                "GET /v1/tended-tables",
+                0,
+                onLeader(new TendedTables(services.driver(), users)::list)),
             new Route("POST /v1/key/close", SMALL_BODY, onLeader(statements::close)),
             new Route(
                 "POST " + JOB + "/limits", SMALL_BODY, onLeader(ifSeen(resumes::raiseLimits))),

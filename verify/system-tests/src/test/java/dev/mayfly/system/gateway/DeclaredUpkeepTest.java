@@ -1,0 +1,125 @@
+package dev.mayfly.system.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables that declare upkeep get it as their owners' jobs, and no other table does. */
+class DeclaredUpkeepTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Analyst ana;
+  private static Analyst bob;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(folder, spec -> spec.gateways(1));
+    ana = Analyst.untrusted(cluster, "ana");
+    bob = Analyst.untrusted(cluster, "bob");
+    new Analyst(cluster, "admin", cluster.nodes().profile().token())
+        .run("CREATE SCHEMA web AUTHORIZATION ana");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static long count(String table, String what) throws Exception {
+    String sql = "SELECT count(*) FROM web.\"%s$%s\"".formatted(table, what);
+    return Long.parseLong(ana.query(sql).getFirst());
+  }
+
+  private static void awaitAtMost(long most, String table, String what) throws Exception {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
+    while (count(table, what) > most) {
+      assertThat(Instant.now()).as("the %s of %s", what, table).isBefore(deadline);
+      Thread.sleep(300);
+    }
+  }
+
+  @Test
+  void smallFilesAreJoinedAndOldSnapshotsExpireOnlyWhereThatIsDeclared() throws Exception {
+    List<String> tables = List.of("plain", "joined", "expired");
+    ana.run(
+        "CREATE TABLE web.plain (n INT)",
+        "CREATE TABLE web.joined WITH (auto_optimize = true) AS SELECT 0 AS n WHERE false",
+        "CREATE TABLE web.expired (n INT)");
+    for (String table : tables) {
+      ana.run("GRANT INSERT ON web.%s TO bob".formatted(table));
+      for (int n = 1; n <= 10; n++) {
+        bob.run("INSERT INTO web.%s VALUES %d".formatted(table, n));
+      }
+    }
+    bob.isDenied("ALTER TABLE web.expired SET PROPERTIES snapshot_retention = '1s'");
+    ana.run("ALTER TABLE web.expired SET PROPERTIES snapshot_retention = '1s'");
+
+    awaitAtMost(3, "joined", "files");
+    awaitAtMost(1, "expired", "snapshots");
+
+    assertThat(count("plain", "files")).isEqualTo(10);
+    assertThat(count("plain", "snapshots")).isEqualTo(10);
+    assertThat(count("joined", "snapshots")).isGreaterThan(10);
+    assertThat(count("expired", "files")).isEqualTo(10);
+    for (String table : tables) {
+      assertThat(ana.query("SELECT sum(n) FROM web." + table)).containsExactly("55");
+    }
+    List<JobStatus> jobs = cluster.client().api().jobs();
+    assertThat(jobs)
+        .filteredOn(job -> job.name().startsWith("upkeep of "))
+        .isNotEmpty()
+        .allMatch(job -> job.analyst().equals("ana") && job.limits().priority() < 0)
+        .noneMatch(job -> job.name().contains("plain"));
+  }
+
+  @Test
+  void aFileIsWrittenAgainOnlyOnceItHidesATenthOfItsRows() throws Exception {
+    ana.run(
+        "CREATE TABLE web.hiding WITH (auto_optimize = true, \"write.delete.mode\" ="
+            + " 'merge-on-read') AS SELECT n FROM UNNEST(sequence(1, 1000)) AS t(n)",
+        "DELETE FROM web.hiding WHERE n <= 50",
+        "ALTER TABLE web.hiding EXECUTE upkeep");
+    assertThat(count("hiding", "snapshots")).isEqualTo(2);
+
+    ana.run("DELETE FROM web.hiding WHERE n <= 150", "ALTER TABLE web.hiding EXECUTE upkeep");
+
+    awaitAtMost(1, "hiding", "files");
+    assertThat(ana.query("SELECT record_count FROM web.\"hiding$files\"")).containsExactly("850");
+  }
+
+  @Test
+  void aDeclarationIsShownCanBeTakenBackAndIsChecked() throws Exception {
+    ana.run("CREATE TABLE web.shown (n INT) WITH (snapshot_retention = '30d')");
+    assertThat(ana.query("SHOW CREATE TABLE web.shown").getFirst())
+        .contains("\"snapshot_retention\" = '30d'");
+
+    ana.run("ALTER TABLE web.shown SET PROPERTIES snapshot_retention = 'forever'");
+    assertThat(ana.query("SHOW CREATE TABLE web.shown").getFirst()).doesNotContain("retention");
+    for (String age : List.of("0s", "7", "1.5d", "-1d", "7 weeks")) {
+      assertThat(
+              ana.failureOf(
+                      "ALTER TABLE web.shown SET PROPERTIES snapshot_retention = '" + age + "'")
+                  .getMessage())
+          .contains("such as '7d'");
+    }
+    assertThat(
+            ana.failureOf(
+                    "CREATE MATERIALIZED VIEW web.v WITH (auto_optimize = true) AS SELECT n FROM"
+                        + " web.shown")
+                .getMessage())
+        .contains("only for Mayfly's own tables");
+    assertThatThrownBy(() -> cluster.client().api().catalog().tended())
+        .hasMessageContaining("only a gateway");
+  }
+}
