@@ -42,7 +42,7 @@ final class Client {
     this.world = world;
     this.leader = leader;
     this.bucket = bucket;
-    writesATable = workload.form() != Workload.Form.QUERY;
+    writesATable = workload.form().isAView();
     stages = planned.firstStages();
   }
 

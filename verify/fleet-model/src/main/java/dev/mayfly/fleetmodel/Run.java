@@ -70,7 +70,8 @@ public final class Run {
         profile.readsPerSecond(),
         profile.writesPerSecond(),
         Duration.ofMillis(profile.latencyMs()),
-        1);
+        1,
+        profile.scratchBuckets());
   }
 
   private void invoke(Effect.Invoke invoke) {

@@ -24,7 +24,8 @@ public record Scenario(
     Ground ground,
     double faults,
     List<Trouble> troubles,
-    Duration planning) {
+    Duration planning,
+    int scratchBuckets) {
 
   /** The input's bytes over all the links. */
   public double limitSeconds() {
@@ -40,7 +41,7 @@ public record Scenario(
         usual.writesPerSecond(),
         usual.latencyMs(),
         usual.findsReadRate(),
-        usual.scratchBuckets());
+        scratchBuckets);
   }
 
   /** The defaults, with enough functions of each size to start all slots at once. */

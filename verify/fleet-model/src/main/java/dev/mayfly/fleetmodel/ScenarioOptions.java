@@ -14,12 +14,14 @@ import picocli.CommandLine.Parameters;
 
 /** The named scenarios, and the options that vary them. */
 public final class ScenarioOptions {
-  /** The three runs that were measured, and the one that no rig can carry. */
+  /** The three runs that were measured, and those that no rig can carry. */
   enum Name {
     NIGHT(Workload.Form.NEXT_NIGHT, 40e12, 2.7e9, 3000, 625),
     WEEK(Workload.Form.FIRST_NIGHT, 40e12, 2.7e9, 3000, 625),
     WIDE(Workload.Form.QUERY, 5.12e12, 0.34e9, 10_000, 80),
-    WIDE_FULL(Workload.Form.QUERY, 40e12, 2.7e9, 10_000, 625);
+    WIDE_FULL(Workload.Form.QUERY, 40e12, 2.7e9, 10_000, 625),
+    EXCHANGE(Workload.Form.EXCHANGE, 10e12, 1e9, 3000, 625),
+    COMPUTED_EXCHANGE(Workload.Form.COMPUTED_EXCHANGE, 10e12, 1e9, 3000, 625);
 
     private final Workload.Form form;
     private final double bytes;
@@ -40,7 +42,8 @@ public final class ScenarioOptions {
       paramLabel = "SCENARIO",
       description =
           "night or week, on 3,000 workers; wide, on 10,000 with slow links and less input; or"
-              + " wide_full, with 40 TB on 10,000 full links.")
+              + " wide_full, with 40 TB on 10,000 full links; exchange, of 10 TB on 3,000, or"
+              + " computed_exchange, where its rows also take time to compute.")
   private Name name = Name.NIGHT;
 
   @Option(
@@ -65,6 +68,9 @@ public final class ScenarioOptions {
 
   @Option(names = "--store-times", description = "Makes the store so many times as fast.")
   private double storeTimes = 1;
+
+  @Option(names = "--scratch-buckets", description = "Each has the store's request rates.")
+  private int scratchBuckets;
 
   @Option(names = "--worker-mb", split = ",", description = "The sizes on offer. Default: 2048.")
   private List<Integer> workerMb = List.of(2048);
@@ -128,9 +134,10 @@ public final class ScenarioOptions {
         slots,
         name.linkMbit,
         List.copyOf(workerMb),
-        ground.withStoreTimes(storeTimes, storeTimes * scale),
+        ground.withStoreTimes(storeTimes * Math.max(1, scratchBuckets), storeTimes * scale),
         faults / 100,
         troubles.stream().map(Trouble::parse).toList(),
-        Duration.ofMillis((long) (1000 * Math.max(0, planningSeconds))));
+        Duration.ofMillis((long) (1000 * Math.max(0, planningSeconds))),
+        scratchBuckets);
   }
 }

@@ -35,6 +35,16 @@ class RunTest {
   }
 
   @Test
+  void scratchBucketsSpareALargeExchangeItsWaitForRequests() {
+    String line = "exchange --store-times 0.02 --faults 0 --scratch-buckets ";
+    Figures alone = new Run(scenario(line + 0), 1).toTheEnd();
+    Run spread = new Run(scenario(line + 16), 1);
+
+    assertThat(spread.toTheEnd().get(Figures.SECONDS)).isLessThan(alone.get(Figures.SECONDS));
+    assertThat(spread.partScanned()).isBetween(1.0, 1.2);
+  }
+
+  @Test
   void lostMachinesCostTime() {
     Figures calm = new Run(scenario("night --faults 0"), 1).toTheEnd();
     Run troubled = new Run(scenario("night --faults 0 --trouble leader@half,hosts@end"), 1);

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Fetcher;
 import java.io.Serializable;
@@ -62,6 +63,9 @@ final class Levels {
 
   /** Once each slot has read this much, a stage makes its further requests while it works. */
   private static final double BURST_BYTES = 256 << 20;
+
+  /** With each so many tasks, the last of a level of plain rows ends a stage's overhead later. */
+  private static final double TASKS_FOR_A_LATER_END = 500;
 
   /** S3 charges for a read what a worker of 2 GB costs in this time. */
   private static final double PRICE_OF_A_READ = 0.012;
@@ -192,7 +196,7 @@ final class Levels {
     for (int ranges : counts(Math.min(load.buckets(), slots))) {
       int most = Math.min((int) load.segments(), Math.min(slots, MOST_TASKS) / ranges);
       for (int groups : counts(most)) {
-        int buckets = Math.clamp((long) BUCKETS_PER_RANGE * ranges, load.buckets(), mostBuckets);
+        int buckets = bucketsAfter(load, ranges, mostBuckets);
         Load merged = load.merged(ranges, groups, buckets, load.groups(), segmentBytes);
         Step then =
             looksDeep && groups == most
@@ -200,13 +204,28 @@ final class Levels {
                 : direct(merged, readers);
         Step merge =
             new Step(
-                ranges, groups, buckets, merging(load, merged, ranges, groups) + then.seconds());
+                ranges,
+                groups,
+                buckets,
+                merging(load, merged, readers, ranges, groups) + then.seconds());
         if (merge.seconds() < Math.min(best.seconds(), (1 - saved) * direct.seconds())) {
           best = merge;
         }
       }
     }
     return best;
+  }
+
+  /**
+   * If each slot will get only a few, they are just under a whole number for each wave of tasks.
+   */
+  private int bucketsAfter(Load load, int ranges, int mostBuckets) {
+    int wanted = Math.clamp((long) BUCKETS_PER_RANGE * ranges, load.buckets(), mostBuckets);
+    if (wanted <= Math.max(slots, Buckets.MOST_IN_A_SEGMENT)) {
+      return wanted;
+    }
+    int even = slots * Integer.highestOneBit(wanted / slots);
+    return Math.max(load.buckets(), even - even % load.buckets());
   }
 
   /** The quickest way for the readers to take the exchange as it is. */
@@ -225,9 +244,12 @@ final class Levels {
               + (handlings - 1) * spilling
               + load.groups() * costs.perResult() * load.dearness();
       double writes = handlings > 1 ? load.bytes() / SPILLED_BYTES : 0;
+      // One that can't be split and is lost, or finds no slot at first, ends this much later.
+      double late = share * work * steadyPart(load) / 2;
       Step step =
           readers.table() == null || handlings > 1
-              ? new Step(tasks, 1, 0, stage(load, tasks, share * work, reads, writes, load.bytes()))
+              ? new Step(
+                  tasks, 1, 0, late + stage(load, tasks, share * work, reads, writes, load.bytes()))
               : probing(load, readers.table(), tasks, readers.tasks() > 0 ? 1 : slots / tasks);
       if (best == null || step.seconds() < best.seconds()) {
         best = step;
@@ -254,7 +276,7 @@ final class Levels {
         : new Sequel(next.ranges(), (long) merged.bytes(), (long) merged.rows());
   }
 
-  private double merging(Load load, Load merged, int ranges, int groups) {
+  private double merging(Load load, Load merged, Readers readers, int ranges, int groups) {
     double each = load.share(ranges) / groups * (intake(load) + intake(merged));
     double size = merged.bytes() / merged.segments();
     double writes =
@@ -262,7 +284,11 @@ final class Levels {
             ? merged.segments() * (Math.ceil(size / PART_BYTES) + 2)
             : 0;
     double bytes = load.bytes() + merged.bytes();
-    return stage(load, ranges * groups, each, load.reads(ranges), writes, bytes) + costs.perStage();
+    // A join's level must save half of the time, which allows for that already.
+    boolean endsLate = !load.totals() && readers.table() == null;
+    double ends = 1 + (endsLate ? ranges * groups / TASKS_FOR_A_LATER_END : 0);
+    return stage(load, ranges * groups, each, load.reads(ranges), writes, bytes)
+        + ends * costs.perStage();
   }
 
   /** What it takes one worker to read all of it, or to write it. */
@@ -305,17 +331,22 @@ final class Levels {
       Load load, int tasks, double secondsEach, double reads, double writes, double bytes) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
     double busy = Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate);
-    double steady = busy * Math.max(0, 1 - BURST_BYTES * slots / load.bytes());
+    // Its link and its core work at once, so it may last only half of what they add up to.
+    double steady = busy / 2 * steadyPart(load);
     double perRead = costs.perReadOf(load.segments());
     double hidden = steady > 0 ? Math.min(reads, steady / perRead) : 0;
-    double excess =
-        Math.max(0, reads - hidden - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
+    double budget = READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS) * costs.buckets();
+    double excess = Math.max(0, reads - hidden - budget);
     return ifPlannable(
         reads,
         busy
             + (reads - hidden + 2 * excess + REQUESTS_PER_TASK * tasks) * perRead
             + Math.max(0, writes * costs.perWrite() / costs.buckets() - steady)
             + (hidden * PRICE_OF_A_READ + writes * PRICE_OF_A_WRITE) / slots);
+  }
+
+  private double steadyPart(Load load) {
+    return Math.max(0, 1 - BURST_BYTES * slots / load.bytes());
   }
 
   private static double ifPlannable(double reads, double seconds) {

@@ -63,6 +63,8 @@ record FirstPlan(Workload workload, Segments segments, int slots, Speeds speeds)
     Tables week = new Tables(workload, 0, slots, speeds);
     return switch (workload.form()) {
       case QUERY -> Planner.plan(new Output(Sql.compile(week.query()), "csv"), week);
+      case EXCHANGE, COMPUTED_EXCHANGE ->
+          Planner.plan(new Output(Sql.compile(RowsWork.QUERY), "csv"), week);
       case FIRST_NIGHT -> refresh(week, StoredParts.NONE).graph();
       case NEXT_NIGHT ->
           refresh(

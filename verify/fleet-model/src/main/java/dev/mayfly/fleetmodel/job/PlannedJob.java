@@ -44,7 +44,9 @@ public final class PlannedJob {
     this.workload = workload;
     this.speeds = speeds;
     this.bucket = bucket;
-    segments = new Segments(new Keys(workload.skew(), workload.accounts()));
+    segments =
+        new Segments(
+            new Keys(workload.skew(), workload.accounts()), !workload.form().exchangesAll());
     try {
       first = new FirstPlan(workload, segments, slots, speeds).plan().stages();
     } catch (IOException e) {
@@ -100,6 +102,8 @@ public final class PlannedJob {
       List<StoredObject> all = inputs.stream().flatMap(List::stream).toList();
       return switch (stage.code()) {
         case PlanningTask _ -> new PlanningWork(this, stage, inputs, speedsOf(grant), memoryMb);
+        case PipelineTask _ when workload.form().exchangesAll() ->
+            new RowsWork(workload, segments, stage, grant, PlanningWork.budgetOf(memoryMb), speeds);
         case PipelineTask task when readsAnExchange(task) ->
             new ExchangeWork(workload, segments, stage, grant, all);
         case PipelineTask task ->
@@ -124,7 +128,8 @@ public final class PlannedJob {
         told.getReadsPerSecond(),
         told.getWritesPerSecond(),
         Duration.ofMillis(told.getLatencyMs()),
-        told.getShare());
+        told.getShare(),
+        told.getScratchBuckets());
   }
 
   private static boolean readsAnExchange(PipelineTask task) {

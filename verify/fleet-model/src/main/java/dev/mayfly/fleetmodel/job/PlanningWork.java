@@ -29,6 +29,10 @@ record PlanningWork(
 
   private static final double SECONDS_PER_SEGMENT = 100e-6;
 
+  static long budgetOf(int memoryMb) {
+    return (long) (BUDGET * memoryMb * (1 << 20));
+  }
+
   @Override
   public Code code() {
     return Code.PLANNER;
@@ -78,7 +82,7 @@ record PlanningWork(
                     GroupSketch groups = Objects.requireNonNull(sketches.get(object.key()));
                     yield ByteBuffer.wrap(job.segments.note(object, groups));
                   }
-                  case "memoryBudget" -> (long) (BUDGET * memoryMb * (1 << 20));
+                  case "memoryBudget" -> budgetOf(memoryMb);
                   case "speeds" -> speeds;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -22,12 +22,16 @@ record ScanWork(
 
   @Override
   public Intake intake() {
-    double request = Math.max(USUAL_REQUEST, 1.25 * (double) speeds.bytesPerRead(tasks()));
+    double request = requestBytes(speeds, tasks());
     Format format = format();
     return new Intake(
         format.partRead,
         Math.min(request, (double) workload.storedFileBytes() * format.partRead),
         format.nanosPerClick / format.bytesPerClick / format.partRead);
+  }
+
+  static double requestBytes(Speeds speeds, int tasks) {
+    return Math.max(USUAL_REQUEST, 1.25 * (double) speeds.bytesPerRead(tasks));
   }
 
   @Override
@@ -64,7 +68,8 @@ record ScanWork(
     Totals totals = Totals.none(0, 1);
     double clicks = (double) (to - from) / workload.format().bytesPerClick;
     switch (workload.form()) {
-      case QUERY -> Arrays.fill(totals.clicks(), 0, Workload.DAYS, clicks / Workload.DAYS);
+      case QUERY, EXCHANGE, COMPUTED_EXCHANGE ->
+          Arrays.fill(totals.clicks(), 0, Workload.DAYS, clicks / Workload.DAYS);
       case FIRST_NIGHT -> totals.clicks()[origin * Workload.DAYS / tasks()] = clicks;
       case NEXT_NIGHT -> totals.clicks()[Workload.DAYS] = clicks;
     }

@@ -34,13 +34,15 @@ final class Segments {
   }
 
   final Keys keys;
+  private final int heapBytesPerRow;
   private final Map<String, Held> byKey = new HashMap<>();
   private final Map<String, StoredObject> objects = new HashMap<>();
 
   /** The leader reads no note, so the log gets blank ones of the right lengths. */
   private final Map<Integer, ByteString> blankNotes = new HashMap<>();
 
-  Segments(Keys keys) {
+  Segments(Keys keys, boolean ofTotals) {
+    this.heapBytesPerRow = ofTotals ? HEAP_BYTES_PER_ROW : RowsWork.HEAP_BYTES_PER_ROW;
     this.keys = keys;
   }
 
@@ -87,7 +89,7 @@ final class Segments {
       bytes[bucket] = (int) (object.size() / width);
       rows[bucket] = (int) (object.rows() / width);
     }
-    return Contents.encode(HEAP_BYTES_PER_ROW * object.rows(), groups, bytes, rows);
+    return Contents.encode(heapBytesPerRow * object.rows(), groups, bytes, rows);
   }
 
   /**

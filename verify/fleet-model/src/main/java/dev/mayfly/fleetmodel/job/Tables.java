@@ -30,7 +30,7 @@ record Tables(Workload workload, int firstDay, int slots, Speeds speeds) impleme
   }
 
   private boolean isDaily() {
-    return workload.form() != Workload.Form.QUERY;
+    return workload.form().isAView();
   }
 
   @Override

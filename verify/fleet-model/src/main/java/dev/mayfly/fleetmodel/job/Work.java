@@ -42,6 +42,11 @@ public interface Work {
 
   Intake intake();
 
+  /** If it passes on all that it reads, the size of the segments that leave while it goes on. */
+  default long segmentBytes() {
+    return 0;
+  }
+
   /** The position that the task gives when it has read so far. */
   default long shown(long position) {
     return position;

@@ -25,7 +25,19 @@ public record Workload(
     /** As a new materialized view, from a folder for each day. */
     FIRST_NIGHT,
     /** As that view's refresh, when one day has come and one has gone. */
-    NEXT_NIGHT
+    NEXT_NIGHT,
+    /** Not that query, but an exchange of all rows, in which only links and requests take time. */
+    EXCHANGE,
+    /** The same, where each row also takes its measured time to compute. */
+    COMPUTED_EXCHANGE;
+
+    public boolean exchangesAll() {
+      return this == EXCHANGE || this == COMPUTED_EXCHANGE;
+    }
+
+    public boolean isAView() {
+      return this == FIRST_NIGHT || this == NEXT_NIGHT;
+    }
   }
 
   /** The bytes that must cross the links. */

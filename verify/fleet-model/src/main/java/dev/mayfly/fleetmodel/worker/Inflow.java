@@ -78,8 +78,10 @@ final class Inflow {
     fetched += bytes;
     lane.count(bytes * requestsPerByte, bytes);
     double refused = site.ground().oneQueue() && !isInput ? 0 : wanted * (1 - given);
-    sandbox.reads += (bytes + refused) * requestsPerByte;
-    sandbox.throttledReads += refused * requestsPerByte;
+    if (isInput || site.settings().speeds().scratchBuckets() == 0) {
+      sandbox.reads += (bytes + refused) * requestsPerByte;
+      sandbox.throttledReads += refused * requestsPerByte;
+    }
     movedAtMs = bytes > 0 ? site.nowMs() : movedAtMs;
     return bytes;
   }

@@ -11,6 +11,7 @@ import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Hindrance;
 import dev.mayfly.worker.lease.LeaseKeeper;
@@ -40,7 +41,8 @@ final class ModelledAttempt {
   private record Saving(
       Saved.Sequel sequel, Checkpoint checkpoint, Upload upload, long beganAtMs) {}
 
-  private record Packed(Saved saved, Upload upload) {}
+  /** A full segment leaves before the checkpoint that will name it. */
+  private record Packed(@Nullable Saved saved, Upload upload) {}
 
   /** The input of the task that will probably follow. */
   record Ahead(NextTask task, Inflow inflow) {
@@ -70,6 +72,7 @@ final class ModelledAttempt {
   private long end;
   private long passedOnTo;
   private int objects;
+  private long bytesSentAhead;
   private boolean restored;
   private boolean stepping = true;
   private boolean askedForNext;
@@ -163,6 +166,11 @@ final class ModelledAttempt {
     return Math.max(1e-12, (intake.nanosPerByte() + cold) * 1e-9);
   }
 
+  /** A task that passes on its rows has room for the next segment while one is sent. */
+  private boolean takesInput() {
+    return stepping && (work.segmentBytes() == 0 || unsent.size() < 2);
+  }
+
   /** Asks for this round's share of the host and the store. */
   void ask() {
     wantedSeconds = 0;
@@ -171,7 +179,7 @@ final class ModelledAttempt {
       return;
     }
     double most = sandbox.secondsInARound();
-    double appetite = stepping ? Math.max(0, most - owed) / secondsPerByte() : 0;
+    double appetite = takesInput() ? Math.max(0, most - owed) / secondsPerByte() : 0;
     double coming = current().ask(appetite, packing != null || !current().equals(inflow));
     double ready = Math.min(inflow.total, inflow.fetched + coming) - inflow.taken;
     wantedSeconds = Math.min(most, owed) + Math.min(appetite, ready) * secondsPerByte();
@@ -210,7 +218,7 @@ final class ModelledAttempt {
     owed -= paid;
     double ready = Math.min(inflow.total, inflow.fetched) - inflow.taken;
     double bytes =
-        stepping ? Math.clamp((seconds - paid) / secondsPerByte(), 0, Math.max(0, ready)) : 0;
+        takesInput() ? Math.clamp((seconds - paid) / secondsPerByte(), 0, Math.max(0, ready)) : 0;
     double stepped = bytes * secondsPerByte();
     inflow.taken = inflow.total - inflow.taken - bytes < 0.5 ? inflow.total : inflow.taken + bytes;
     if (inflow.isInput()) {
@@ -239,15 +247,20 @@ final class ModelledAttempt {
     if (upload.isDone() && sandbox.health > 0) {
       unsent.remove();
       progress += (double) upload.bytes + 1;
-      for (ObjectRef segment : first.saved().checkpoint().getSegmentsList()) {
-        site.bucket().put(segment.getKey(), ByteString.EMPTY);
+      Saved saved = first.saved();
+      if (saved != null) {
+        for (ObjectRef segment : saved.checkpoint().getSegmentsList()) {
+          site.bucket().put(segment.getKey(), ByteString.EMPTY);
+        }
       }
       worker.tell(
           (keeper, now) -> {
             if (upload.needsATurn()) {
               keeper.writeEnded(token, upload.bytes, now);
             }
-            keeper.saved(token, first.saved(), now);
+            if (saved != null) {
+              keeper.saved(token, saved, now);
+            }
           });
       queueUpload();
     }
@@ -267,11 +280,28 @@ final class ModelledAttempt {
       askedForNext = true;
       worker.tell((keeper, _) -> keeper.wantsNext(token));
     }
+    sendAFullSegment();
     if (stepping && inflow.taken >= inflow.total) {
       pack(Saved.Sequel.FINISHES);
     } else if (stepping && askedFor != null) {
       pack(askedFor);
       askedFor = null;
+    }
+  }
+
+  private void sendAFullSegment() {
+    long size = work.segmentBytes();
+    double held = (double) (position() - passedOnTo) * intake.bytesPerPosition();
+    if (stepping && size > 0 && held > (double) (bytesSentAhead + size)) {
+      bytesSentAhead += size;
+      send(new Packed(null, new Upload(site, sandbox, size, Upload.requestsFor(size), 0)));
+    }
+  }
+
+  private void send(Packed packed) {
+    unsent.add(packed);
+    if (unsent.size() == 1) {
+      queueUpload();
     }
   }
 
@@ -297,9 +327,14 @@ final class ModelledAttempt {
     stepping = sequel == Saved.Sequel.CONTINUES;
     long bytes =
         flush.stateBytes()
-            + checkpoint.getSegmentsList().stream().mapToLong(ObjectRef::getSize).sum();
+            + checkpoint.getSegmentsList().stream().mapToLong(ObjectRef::getSize).sum()
+            - bytesSentAhead;
     int written = checkpoint.getSegmentsCount() + (flush.stateBytes() > 0 ? 1 : 0);
-    Upload upload = new Upload(site, sandbox, bytes, written, flush.requestsInTurn());
+    int requests =
+        work.segmentBytes() > 0
+            ? Upload.requestsFor(bytes)
+            : written + flush.requestsInTurn() + (int) (bytes / ObjectStore.Upload.PART_BYTES);
+    Upload upload = new Upload(site, sandbox, bytes, requests, flush.requestsInTurn());
     packing = new Saving(sequel, checkpoint.build(), upload, site.nowMs());
     owed = flush.seconds();
   }
@@ -327,10 +362,8 @@ final class ModelledAttempt {
     Saved saved =
         new Saved(
             saving.sequel(), saving.checkpoint(), usage, pause, upload.bytes, upload.requests);
-    unsent.add(new Packed(saved, upload));
-    if (unsent.size() == 1) {
-      queueUpload();
-    }
+    bytesSentAhead = 0;
+    send(new Packed(saved, upload));
   }
 
   private void queueUpload() {

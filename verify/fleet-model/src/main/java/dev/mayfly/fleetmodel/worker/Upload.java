@@ -1,6 +1,7 @@
 package dev.mayfly.fleetmodel.worker;
 
 import dev.mayfly.fleetmodel.ground.Store;
+import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RetryLimits;
 
@@ -25,6 +26,7 @@ final class Upload {
 
   private static final long SMALL_STALL_MS = 250;
   private static final int SMALL_BYTES = 256 << 10;
+  private static final long LARGE_PART_BYTES = 82 << 20;
 
   final long bytes;
   final int requests;
@@ -39,12 +41,19 @@ final class Upload {
   private double stored;
   private double wanted;
 
-  Upload(Site site, Sandbox sandbox, long bytes, int objects, int requestsInTurn) {
+  /** What a segment of plain rows takes. */
+  static int requestsFor(long bytes) {
+    return bytes <= ExchangeWriter.SEGMENT_BYTES
+        ? 1
+        : 2 + (int) Math.ceilDiv(bytes, LARGE_PART_BYTES);
+  }
+
+  Upload(Site site, Sandbox sandbox, long bytes, int requests, int requestsInTurn) {
     this.site = site;
     this.sandbox = sandbox;
     this.bytes = bytes;
     this.requestsInTurn = requestsInTurn;
-    requests = objects + requestsInTurn + (int) (bytes / ObjectStore.Upload.PART_BYTES);
+    this.requests = requests;
     secondsPerByte = site.store().writes.secondsPerByte((double) requests / (double) (bytes + 1));
   }
 

@@ -110,7 +110,9 @@ public final class Chores {
       case Effect.WriteManifest sealed -> publish(sealed);
       case Effect.Delete(List<String> keys) -> delete(keys);
       case Effect.AbortUploads _ -> new Event.Done();
-      case Effect.InScratch _ -> throw new IllegalStateException("there are no scratch buckets");
+      // Simulated workers write nothing there.
+      case Effect.InScratch(_, Effect.StorageWork inside) ->
+          inside instanceof Effect.ListPage ? new Event.Listed(List.of()) : new Event.Done();
     };
   }
 
