@@ -98,6 +98,14 @@ public interface TaskContext {
   }
 
   /**
+   * Whether the job has written so much that its notes are now kept in storage. A task should then
+   * write few and large segments, since one task may have to hold the notes of all.
+   */
+  default boolean isInAVeryLargeJob() {
+    return false;
+  }
+
+  /**
    * Asks storage for the size of an input file, by its key or as {@code s3://BUCKET/KEY}. A file
    * that is missing or denied fails the job.
    */

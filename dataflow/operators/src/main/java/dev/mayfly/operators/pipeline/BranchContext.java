@@ -160,6 +160,11 @@ final class BranchContext implements TaskContext {
   }
 
   @Override
+  public boolean isInAVeryLargeJob() {
+    return stage.isInAVeryLargeJob();
+  }
+
+  @Override
   public ObjectWriter createTableFile(String extension) throws IOException {
     return stage.createTableFile(extension);
   }

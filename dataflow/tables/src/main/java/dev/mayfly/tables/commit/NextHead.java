@@ -182,7 +182,7 @@ final class NextHead {
   }
 
   DataFile entryOf(StoredObject object, ByteBuffer note) {
-    return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), storage.style());
+    return FileEntries.entryOf(object, note, table().spec(), storage.style());
   }
 
   /** Changes the definition, or goes back to an earlier snapshot. */

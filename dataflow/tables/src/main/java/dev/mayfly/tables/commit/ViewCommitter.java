@@ -143,11 +143,7 @@ final class ViewCommitter {
     staying.forEach(append::appendFile);
     for (Segment file : dataFiles) {
       append.appendFile(
-          FileEntries.entryOf(
-              file.object(),
-              WrittenFile.decode(context.note(file)),
-              empty.spec(),
-              storage.style()));
+          FileEntries.entryOf(file.object(), context.note(file), empty.spec(), storage.style()));
     }
     NextHead.commit(append.set(Commit.VERSION, Long.toString(version)));
     return draft.current();

@@ -11,6 +11,7 @@ import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.write.WrittenFile;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -69,14 +70,16 @@ final class WarmUp {
 
   private static DataFile file(String key, PartitionSpec spec) {
     byte[] zero = new byte[Long.BYTES];
-    return FileEntries.entryOf(
-        new StoredObject(key, 1, 0, 1),
+    WrittenFile written =
         new WrittenFile(
             List.of(zero),
             List.of(new ColumnMetrics(1, 1, 0, 0, zero, zero)),
             List.of(0L),
             0,
-            List.of(0)),
+            List.of(0));
+    return FileEntries.entryOf(
+        new StoredObject(key, 1, 0, 1),
+        ByteBuffer.wrap(written.encode()),
         spec,
         EntryStyle.inBucket(BUCKET));
   }

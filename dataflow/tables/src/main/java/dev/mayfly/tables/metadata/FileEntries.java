@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -40,13 +41,17 @@ public final class FileEntries {
   private FileEntries() {}
 
   public static DataFile entryOf(
-      StoredObject object, WrittenFile written, PartitionSpec spec, EntryStyle style) {
+      StoredObject object, ByteBuffer note, PartitionSpec spec, EntryStyle style) {
+    Supplier<WrittenFile> decoder = () -> WrittenFile.decode(note.duplicate());
+    WrittenFile written = decoder.get();
     DataFiles.Builder entry =
         DataFiles.builder(spec)
             .withPath(style.locationOf(object.key()))
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(object.size())
-            .withMetrics(metrics(object.rows(), written, spec, style))
+            .withMetrics(
+                LazyMetrics.of(
+                    object.rows(), () -> metrics(object.rows(), decoder.get(), spec, style)))
             .withSortOrderId(written.orderId())
             .withSplitOffsets(written.groupOffsets());
     if (!spec.fields().isEmpty()) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class DataFileWriter {
   private static final long FILE_BYTES = 128 << 20;
 
+  /** A commit holds the notes of all its files, so 40 TB must come in fewer than 100,000. */
+  private static final long FILE_BYTES_OF_A_VERY_LARGE_JOB = 1L << 30;
+
   // With these three, a note stays within TaskContext.NOTE_BYTES.
   private static final int MOST_COLUMNS_WITH_METRICS = 100;
   private static final int MOST_GROUPS = 128;
@@ -26,6 +29,7 @@ final class DataFileWriter {
   private final FileLayout layout;
   private final TaskContext context;
   private final List<byte @Nullable []> partition = new ArrayList<>();
+  private final long fileBytes;
   private final ObjectWriter object;
   private final BlockChecksums stream;
   private final ParquetWriter parquet;
@@ -45,6 +49,7 @@ final class DataFileWriter {
       partition.add(value.isNull(0) ? null : SingleValues.of(value, 0));
     }
     object = context.createTableFile(WrittenFile.EXTENSION);
+    fileBytes = context.isInAVeryLargeJob() ? FILE_BYTES_OF_A_VERY_LARGE_JOB : FILE_BYTES;
     stream = new BlockChecksums(object);
     parquet =
         ParquetWriter.openForTable(
@@ -57,7 +62,7 @@ final class DataFileWriter {
   }
 
   boolean isFull() {
-    return stream.size() >= FILE_BYTES || parquet.groupOffsets().size() >= MOST_GROUPS;
+    return stream.size() >= fileBytes || parquet.groupOffsets().size() >= MOST_GROUPS;
   }
 
   void finish() throws IOException {

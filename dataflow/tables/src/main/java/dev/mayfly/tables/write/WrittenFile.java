@@ -5,6 +5,7 @@ import dev.mayfly.formats.parquet.ColumnMetrics;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,17 @@ public record WrittenFile(
         && !segment.key().endsWith("." + TallySink.DELETES);
   }
 
-  byte[] encode() throws IOException {
+  public byte[] encode() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream out = new DataOutputStream(bytes);
+    try {
+      writeTo(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private void writeTo(DataOutputStream out) throws IOException {
     out.writeShort(partition.size());
     for (byte[] value : partition) {
       write(value, out);
@@ -55,7 +64,6 @@ public record WrittenFile(
     for (int checksum : checksums) {
       out.writeInt(checksum);
     }
-    return bytes.toByteArray();
   }
 
   public static WrittenFile decode(ByteBuffer note) {

@@ -103,9 +103,17 @@ record AttemptContext(
 
   @Override
   public ObjectWriter createTableFile(String extension) throws IOException {
-    return grant.getTableFolder().isEmpty()
-        ? createSegment(extension)
-        : granted().createIn(grant.getTableFolder(), extension);
+    ObjectWriter file =
+        grant.getTableFolder().isEmpty()
+            ? createSegment(extension)
+            : granted().createIn(grant.getTableFolder(), extension);
+    granted().allowStoringNoteOf(file.key());
+    return file;
+  }
+
+  @Override
+  public boolean isInAVeryLargeJob() {
+    return granted().keepsNotesInStorage();
   }
 
   @Override

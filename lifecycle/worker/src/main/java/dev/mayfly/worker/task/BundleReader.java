@@ -14,30 +14,41 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
-/** Puts the segments of each bundle in its place. */
+/** Puts the segments of each bundle in its place, and fetches the notes that the log was spared. */
 final class BundleReader {
+  /** The extension of a segment that holds the notes of others. Job code can't choose it. */
+  static final String NOTES = "table-notes";
+
   private static final int READS_AT_ONCE = 64;
 
   private BundleReader() {}
 
   /** Goes through a list in its order. */
-  static void forEachSegment(List<ListedSegment> entries, Reads reads, Consumer<ListedSegment> take)
+  static void forEachSegment(
+      List<ListedSegment> entries,
+      Reads reads,
+      Consumer<ListedSegment> take,
+      Consumer<ObjectRef> takeNote)
       throws InterruptedException, ExecutionException {
     Deque<Future<SegmentList>> reading = new ArrayDeque<>();
     int asked = 0;
     try {
       for (ListedSegment entry : entries) {
         for (; asked < entries.size() && reading.size() < READS_AT_ONCE; asked++) {
-          if (entries.get(asked).getObject().hasBundle()) {
+          if (isAList(entries.get(asked).getObject())) {
             reading.add(read(entries.get(asked).getObject(), reads));
           }
         }
-        if (!entry.getObject().hasBundle()) {
+        if (!isAList(entry.getObject())) {
           take.accept(entry);
           continue;
         }
         for (ListedSegment member : reading.element().get().getSegmentsList()) {
-          take.accept(member.toBuilder().setOrigin(entry.getOrigin()).build());
+          if (entry.getObject().hasBundle()) {
+            take.accept(member.toBuilder().setOrigin(entry.getOrigin()).build());
+          } else {
+            takeNote.accept(member.getObject());
+          }
         }
         var _ = reading.remove();
       }
@@ -46,6 +57,10 @@ final class BundleReader {
         unwanted.cancel(true);
       }
     }
+  }
+
+  private static boolean isAList(ObjectRef entry) {
+    return entry.hasBundle() || entry.getKey().endsWith(NOTES);
   }
 
   private static Future<SegmentList> read(ObjectRef bundle, Reads reads) {

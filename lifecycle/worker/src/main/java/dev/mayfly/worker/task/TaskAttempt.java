@@ -232,9 +232,7 @@ public final class TaskAttempt implements AutoCloseable {
       builder.setStaged(StagedCommits.encode(grant, commit.result()));
     }
     findings.moveTo(builder, writes);
-    if (grant.getIntermediate() && sandbox.bundlesSegmentsOf(grant.getLease().getJob())) {
-      writes.bundle();
-    }
+    writes.spareTheLog();
     Writes.Batch batch = writes.takeBatch();
     builder.addAllSegments(batch.segments());
 

@@ -53,8 +53,9 @@ final class WarmStage {
         reads,
         listed -> {
           segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
-          notes.put(listed.getObject().getKey(), listed.getObject().getNote());
-        });
+          notes.putIfAbsent(listed.getObject().getKey(), listed.getObject().getNote());
+        },
+        noted -> notes.put(noted.getKey(), noted.getNote()));
     inputs.add(List.copyOf(segments));
   }
 

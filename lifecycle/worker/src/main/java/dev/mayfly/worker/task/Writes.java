@@ -6,8 +6,10 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Bundles;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.AnyBucket;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.LastingPut;
@@ -77,7 +79,7 @@ final class Writes {
   private final String folder;
   private final boolean publishes;
   private final int scratchBuckets;
-  private final long token;
+  private final LeaseRef lease;
   private final Activity activity;
   private final WriteTurns turns;
   private final Semaphore window;
@@ -90,6 +92,7 @@ final class Writes {
   private final Map<String, ByteString> notes = new HashMap<>();
 
   private final Set<String> bundleable = new HashSet<>();
+  private final Set<String> tableFiles = new HashSet<>();
 
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile long uncommittedBytes;
@@ -109,7 +112,7 @@ final class Writes {
     this.turns = turns;
     this.publishes = !grant.getIntermediate();
     this.scratchBuckets = grant.getScratchBuckets();
-    this.token = grant.getLease().getToken();
+    this.lease = grant.getLease();
     this.sandbox = sandbox;
     this.folder = folder;
     this.activity = activity;
@@ -173,7 +176,7 @@ final class Writes {
     activity.checkLive();
     String mark =
         scratch && scratchBuckets > 0
-            ? ScratchBuckets.markOf(1 + Math.floorMod(token + created, scratchBuckets))
+            ? ScratchBuckets.markOf(1 + Math.floorMod(lease.getToken() + created, scratchBuckets))
             : "";
     Writer writer = new Writer(folder + created++ + mark + "." + extension, segment);
     open.add(writer);
@@ -202,10 +205,54 @@ final class Writes {
     }
   }
 
+  /** No other job may have a segment that its readers are not shown, since all may be published. */
+  synchronized void allowStoringNoteOf(String tableFile) {
+    if (Layout.isOfCatalogJob(folder)) {
+      tableFiles.add(tableFile);
+    }
+  }
+
+  boolean keepsNotesInStorage() {
+    return sandbox.bundlesSegmentsOf(lease.getJob());
+  }
+
+  /** Stores the new segments' notes, if the job has had its room for those in the log. */
+  void spareTheLog() throws IOException {
+    if (keepsNotesInStorage()) {
+      storeNotesOfTableFiles();
+      if (!publishes) {
+        bundle();
+      }
+    }
+  }
+
+  /** The log must know a table's files one by one, so only their notes leave it. */
+  private void storeNotesOfTableFiles() throws IOException {
+    List<ObjectRef> noted = takeNotesOfTableFiles();
+    if (!noted.isEmpty()) {
+      Writer list = create(BundleReader.NOTES, true, /* scratch= */ false);
+      list.write(Bundles.list(noted));
+      var _ = list.finish(0);
+    }
+  }
+
+  private synchronized List<ObjectRef> takeNotesOfTableFiles() {
+    List<ObjectRef> noted = new ArrayList<>();
+    for (Writer writer : segments) {
+      ByteString note = tableFiles.contains(writer.key) ? notes.remove(writer.key) : null;
+      if (note != null) {
+        noted.add(ObjectRef.newBuilder().setKey(writer.key).setNote(note).build());
+        // Its note has them, and no manifest will need them.
+        writer.ref = writer.ref.toBuilder().clearBlockCrc32C().build();
+      }
+    }
+    return noted;
+  }
+
   /**
    * Puts one bundle in the place of the new segments that allow it. Its list uploads beside them.
    */
-  void bundle() throws IOException {
+  private void bundle() throws IOException {
     List<ObjectRef> members = takeBundleable();
     if (members.isEmpty()) {
       return;
@@ -272,6 +319,7 @@ final class Writes {
     segments.clear();
     notes.clear();
     bundleable.clear();
+    tableFiles.clear();
     uncommittedBytes = 0;
     return new Batch(
         taken.stream().map(Writer::ref).toList(),
