@@ -4,8 +4,8 @@ import dev.mayfly.formats.text.TextWindow;
 
 /**
  * Cuts a whole batch of ordinary rows that all end alike, as most batches are. The list of their
- * {@link Punctuation} is then their cuts as it stands, and only has to be checked, one field at a
- * time. Any other batch is left whole to {@link PlainRecords}, which would cut this one alike.
+ * {@link Punctuation} is then their cuts as it stands, and only has to be checked. Any other batch
+ * is left whole to {@link PlainRecords}, which would cut this one alike.
  */
 final class EvenRecords {
   /** After a miss it lets so many batches pass at most, since each try costs a pass over one. */
@@ -17,6 +17,10 @@ final class EvenRecords {
   private final Punctuation punctuation;
   private int[] cuts = {};
   private int stride;
+
+  /** Among the marks of the rows that were listed. */
+  private int separators;
+
   private int rest;
   private int lastRest;
 
@@ -77,37 +81,36 @@ final class EvenRecords {
     }
     cuts[0] = start - 1;
     stride = width;
+    separators = 0;
     int count = 1;
     for (int from = start; from < stop && count <= mostRows * stride; from = punctuation.end()) {
       long expected = (long) (mostRows + 1 - count / stride) * rowBytes;
       count = punctuation.list(bytes, from, (int) Math.min(stop - 1, from + expected), cuts, count);
+      separators += punctuation.separatorsFrom(bytes, from);
       stride = count > width && bytes[cuts[width]] == '\r' ? width + 1 : width;
     }
-    while (count > 1 && cuts[count - 1] >= stop) {
-      count--;
+    int last = Math.min(count - 1, mostRows * stride);
+    while (last > 0 && cuts[last] >= stop) {
+      last--;
     }
-    return Math.min(mostRows, (count - 1) / stride);
+    int rows = last / stride;
+    for (int index = rows * stride + 1; index < count; index++) {
+      separators -= bytes[cuts[index]] == separator ? 1 : 0;
+    }
+    return rows;
   }
 
+  /** If each row ends where it should, the count shows whether all other marks are separators. */
   private boolean areEven(byte[] bytes, int rows) {
-    int wrong = differences(bytes, stride, rows, (byte) '\n');
-    for (int field = 1; field < width && wrong == 0; field++) {
-      wrong = differences(bytes, field, rows, separator);
-    }
-    for (int at = width; stride > width && at < rows * stride; at += stride) {
-      wrong |= (bytes[cuts[at]] ^ '\r') | (cuts[at + 1] - cuts[at] - 1);
-    }
-    return wrong == 0;
-  }
-
-  /** Zero if each row has the expected byte at one of its cuts. */
-  private int differences(byte[] bytes, int cut, int rows, byte expected) {
     int[] marks = cuts;
     int step = stride;
-    int wrong = 0;
-    for (int row = 0; row < rows; row++) {
-      wrong |= bytes[marks[row * step + cut]] ^ expected;
+    int wrong = separators - rows * (width - 1);
+    for (int row = 1; row <= rows; row++) {
+      wrong |= bytes[marks[row * step]] ^ '\n';
     }
-    return wrong;
+    for (int at = width; step > width && at < rows * step; at += step) {
+      wrong |= (bytes[marks[at]] ^ '\r') | (marks[at + 1] - marks[at] - 1);
+    }
+    return wrong == 0;
   }
 }

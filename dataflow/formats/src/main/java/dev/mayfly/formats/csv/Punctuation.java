@@ -50,6 +50,18 @@ final class Punctuation {
     return listBits(from, words, marks, listed);
   }
 
+  /** Counts the separators from an index to the end of the last stretch, which began there. */
+  int separatorsFrom(byte[] bytes, int from) {
+    int words = (end - from) / Long.BYTES;
+    long found = 0;
+    for (int index = 0; index < words; index++) {
+      long word = Words.at(bytes, from + index * Long.BYTES);
+      found +=
+          Long.bitCount(~((((word & LOW_BITS) ^ separators) + LOW_BITS) | word) & Words.HIGH_BITS);
+    }
+    return (int) found;
+  }
+
   /** The compiler turns this loop into vector instructions, but not if it writes bytes. */
   private void findBits(byte[] bytes, int from, int words) {
     long[] out = bits;
