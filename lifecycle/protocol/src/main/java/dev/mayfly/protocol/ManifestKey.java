@@ -23,6 +23,8 @@ public record ManifestKey(String path, long version, String job) {
   private static final String REMOVED = "removed-";
 
   /** A job that changes the catalog writes no manifest, and one in its name could prune a table. */
+  private static final String NAME = "/manifest-";
+
   private static final Pattern AFTER_PREFIX =
       Pattern.compile("(?!0{10})(\\d{10})-(?!" + Layout.CATALOG_JOB + ")([\\w-]+)\\.json");
 
@@ -86,7 +88,8 @@ public record ManifestKey(String path, long version, String job) {
 
   /** Reads a key, if it names a manifest of any path. */
   public static Optional<ManifestKey> parse(String key) {
-    return parse(key.substring(0, Math.max(0, key.lastIndexOf('/'))), key);
+    int slash = key.lastIndexOf('/');
+    return key.startsWith(NAME, slash) ? parse(key.substring(0, slash), key) : Optional.empty();
   }
 
   /** Reads a key, if it names a manifest of exactly this path. */
@@ -103,7 +106,7 @@ public record ManifestKey(String path, long version, String job) {
 
   /** What every manifest key of a path starts with. */
   public static String prefix(String path) {
-    return path + "/manifest-";
+    return path + NAME;
   }
 
   @Override

@@ -34,7 +34,15 @@ final class HiddenNames {
 
   /** Whether some name in a key is hidden, from an index on. */
   static boolean isHidden(String key, int from) {
-    return OutputSites.HIDDEN.matcher(key).find(from)
+    // A pattern's search costs a microsecond for each of thousands of keys, and these tests far
+    // less.
+    boolean mayMatch =
+        key.startsWith("_")
+            || key.startsWith(".")
+            || key.contains("/_")
+            || key.contains("/.")
+            || key.contains("_$");
+    return (mayMatch && OutputSites.HIDDEN.matcher(key).find(from))
         || (from < key.length() && key.endsWith(COPYING));
   }
 

@@ -32,8 +32,7 @@ final class ManagedTables {
 
   /** Only a Spark stream keeps a log of text files, and it names them {@code part-}. */
   private static final Pattern UNLOGGED =
-      Pattern.compile(
-          "(?i)(?<![^/])(?!part-)[^/]*\\.(csv|tsv|tab|jsonl|ndjson|json)(\\.(gz|zst))?$");
+      Pattern.compile("(?i)(?!part-)[^/]*\\.(csv|tsv|tab|jsonl|ndjson|json)(\\.(gz|zst))?$");
 
   /** Hive pads the number of a write to seven digits, which tells it from a date. */
   private static final Pattern LAYOUT =
@@ -60,7 +59,7 @@ final class ManagedTables {
     taken.forEach(file -> refuseByName(file.key()));
     // Looking above the location costs requests, which files that those tools never write are
     // spared.
-    if (!taken.stream().allMatch(file -> UNLOGGED.matcher(file.key()).find())) {
+    if (!taken.stream().allMatch(file -> isUnlogged(file.key()))) {
       Parallel.map(
               logFoldersAbove(spelled, taken), Parallel.TRANSFERS, log -> listIfAllowed(store, log))
           .forEach(nearby::addAll);
@@ -68,7 +67,9 @@ final class ManagedTables {
     String checked = null;
     for (ObjectInfo object : nearby) {
       Matcher log = LOG.matcher(object.key());
-      if (!log.find() || spelled.startsWith(object.key().substring(0, log.end()))) {
+      if (!mayBeInLog(object.key())
+          || !log.find()
+          || spelled.startsWith(object.key().substring(0, log.end()))) {
         continue;
       }
       String root = object.key().substring(0, log.start());
@@ -79,6 +80,20 @@ final class ManagedTables {
     }
   }
 
+  private static boolean isUnlogged(String key) {
+    return UNLOGGED.matcher(key).region(key.lastIndexOf('/') + 1, key.length()).lookingAt();
+  }
+
+  /** Far quicker than a pattern's search, which thousands of keys would wait for. */
+  private static boolean mayBeInLog(String key) {
+    for (String folder : BY_LOG_FOLDER.keySet()) {
+      if (key.contains(folder)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The folder of the table whose log a key is part of. */
   static Optional<String> tableLoggedBy(String key) {
     Matcher log = LOG.matcher(key);
@@ -87,7 +102,8 @@ final class ManagedTables {
 
   private static void refuseByName(String key) {
     Matcher layout = LAYOUT.matcher(key);
-    if (layout.find()) {
+    if ((key.contains("base_") || key.contains("delta_") || key.contains("bucket-"))
+        && layout.find()) {
       boolean hive = layout.group("hive") != null;
       throw refusal(
           key.substring(0, layout.start()),
