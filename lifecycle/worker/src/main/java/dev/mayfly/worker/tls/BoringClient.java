@@ -4,12 +4,13 @@ import dev.mayfly.storage.http.Line;
 import dev.mayfly.storage.http.TlsClient;
 import io.netty.internal.tcnative.SSL;
 import io.netty.internal.tcnative.SSLContext;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
@@ -25,7 +26,9 @@ final class BoringClient implements TlsClient {
 
   private final List<Lazy<TrustManager>> trusted;
   private final Lazy<TlsClient> jdk;
-  private final Set<String> refused = ConcurrentHashMap.newKeySet();
+
+  /** By server, whether BoringSSL suits it, once that is known. */
+  private final Map<String, Boolean> suits = new ConcurrentHashMap<>();
 
   /** By host, of which a process knows a few. They are never freed. */
   private final Map<String, Long> contexts = new HashMap<>();
@@ -39,13 +42,21 @@ final class BoringClient implements TlsClient {
   @Override
   public Line secure(Socket socket, String host, int port) throws IOException {
     String server = host + " " + port;
-    if (refused.contains(server)) {
+    if (!suits.getOrDefault(server, true)) {
       return jdk.get().secure(socket, host, port);
     }
     try {
-      return BoringLine.open(contextFor(host), socket, host);
+      Line line = BoringLine.open(contextFor(host), socket, host);
+      suits.put(server, true);
+      return line;
     } catch (SSLException e) {
-      refused.add(server);
+      suits.put(server, false);
+      throw e;
+    } catch (EOFException | SocketException e) {
+      // Some servers refuse by hanging up.
+      if (!socket.isClosed()) {
+        suits.putIfAbsent(server, false);
+      }
       throw e;
     }
   }

@@ -7,6 +7,7 @@ import dev.mayfly.storage.http.Line;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.http.TlsClient;
 import dev.mayfly.worker.training.TrainingKeys;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,6 +176,22 @@ class BoringTlsTest {
       line.out().write(5);
       assertThat(line.in().read()).isEqualTo(5);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesAHangUpForARefusalUnlessItHasReachedThatServer(boolean reached) throws Exception {
+    listen(keys, TLS13, BoringTlsTest::echo);
+    TlsClient client = clientOf(keys);
+    if (reached) {
+      client.secure(dial(in -> in), "localhost", port).release().run();
+    }
+    assertThatThrownBy(
+            () -> client.secure(dial(_ -> InputStream.nullInputStream()), "localhost", port))
+        .isInstanceOf(EOFException.class);
+    Line line = client.secure(dial(in -> in), "localhost", port);
+    assertThat(BoringLine.class.equals(line.in().getClass().getEnclosingClass()))
+        .isEqualTo(reached);
   }
 
   @ParameterizedTest
