@@ -76,6 +76,7 @@ final class OptionParser {
             unread.remove(TableOptions.INFERRED) != null,
             unread.remove(TableOptions.CUTS_TIMES) != null,
             unread.remove(TableOptions.LOADS) != null,
+            unread.remove(TableOptions.HAD_ITS_COLUMNS) != null,
             unread.remove(TableOptions.OWN_BUCKET),
             textUses());
     unread.remove(TableOptions.HIDES_ROWS);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutsTimes whether a Parquet time loses what is finer than a microsecond, as it does in any
  *     reader of an Iceberg table
  * @param loads whether a load reads the table, and so sees only its new files
+ * @param hadItsColumns whether the files of an earlier load had every column that is read
  * @param ownBucket the name of the cluster's bucket, if the table has {@link FileColumns}
  * @param textUses the options by which the planner tells of each {@link TextUse}
  */
@@ -59,6 +60,7 @@ public record TableOptions(
     boolean inferred,
     boolean cutsTimes,
     boolean loads,
+    boolean hadItsColumns,
     @Nullable String ownBucket,
     Map<String, String> textUses)
     implements Serializable {
@@ -93,6 +95,9 @@ public record TableOptions(
 
   /** The option that sets {@link #loads}. Users have no need of it. */
   public static final String LOADS = "is loaded";
+
+  /** The same for {@link #hadItsColumns}. */
+  public static final String HAD_ITS_COLUMNS = "had its columns";
 
   /** The option that sets {@link #ownBucket}. Users have no need of it. */
   public static final String OWN_BUCKET = "own bucket";

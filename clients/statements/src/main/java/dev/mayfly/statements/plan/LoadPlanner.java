@@ -12,6 +12,7 @@ import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.planner.FolderFilters;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.Identifier;
@@ -26,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Plans COPY INTO, as an INSERT whose source has only the files that its table has not had. */
 final class LoadPlanner {
@@ -100,7 +103,10 @@ final class LoadPlanner {
       throw place.error(
           Code.NOT_SUPPORTED, "COPY INTO must name its external table, and not a view of it");
     }
-    LoadChoice.Chosen chosen = choose(table.loads(), source);
+    LoadChoice choice = table.loads();
+    LoadChoice.Chosen chosen = choose(choice, source);
+    String reading = readingOf(ways.best());
+    chosen.load().reads(reading);
     return Draft.writing(
         insert.writes().getFirst(),
         TableWrite.load(table, chosen.load()),
@@ -111,13 +117,27 @@ final class LoadPlanner {
                         way,
                         step ->
                             step instanceof Plan.Scan scan && scan.index() == null
-                                ? loading(scan).withIndex(chosen.files())
+                                ? loading(scan, choice.record().knows(reading))
+                                    .withIndex(chosen.files())
                                 : null)));
   }
 
-  private static Plan.Scan loading(Plan.Scan scan) {
+  /** The source's location, options and used columns. */
+  private static String readingOf(Plan query) {
+    return Planner.prunedScansOf(query).stream()
+        .filter(scan -> scan.index() == null)
+        .map(
+            scan ->
+                scan.location() + " " + new TreeMap<>(scan.options()) + Plans.names(scan.schema()))
+        .collect(Collectors.joining());
+  }
+
+  private static Plan.Scan loading(Plan.Scan scan, boolean hadItsColumns) {
     Map<String, String> options = new HashMap<>(scan.options());
     options.put(TableOptions.LOADS, "");
+    if (hadItsColumns) {
+      options.put(TableOptions.HAD_ITS_COLUMNS, "");
+    }
     return new Plan.Scan(
         scan.location(),
         scan.table(),

@@ -65,9 +65,9 @@ public final class Findings {
 
   /** Notes that JSON objects lack a column, with a sentence about what they have instead. */
   public void absent(String column, Supplier<String> instead) {
-    if (!format.options().missingColumnsAreNull()
-        && !found.contains(column)
-        && absent.add(column)) {
+    boolean isKnown =
+        found.contains(column) || (format.options().hadItsColumns() && !fields.contains(column));
+    if (!format.options().missingColumnsAreNull() && !isKnown && absent.add(column)) {
       String message =
           "no input that the job read at '%s' has the %s %s. %s Correct its name, or to read it as null, set the table option missing_columns = 'null'."
               .formatted(

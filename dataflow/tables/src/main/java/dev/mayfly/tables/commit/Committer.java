@@ -82,7 +82,7 @@ final class Committer {
     Long loaded = null;
     if (commit.removal() instanceof Commit.Loaded(Load load)) {
       var record = new RecordCommitter(next, context);
-      LoadRecord.Addition files = load.additionIn(context);
+      LoadRecord.Addition files = load.additionIn(context, !own.files().isEmpty());
       loaded = files.taken();
       conflict = record.conflict(commit.planned().snapshot(), load.plannedOn(), files);
       if (conflict.isPresent()) {
@@ -120,7 +120,8 @@ final class Committer {
     RowsUsed used = usedBy(own);
     Work work = workOf(own, used, part.inputs());
     if (commit.removal() instanceof Commit.Loaded(Load load) && !load.isEmpty()) {
-      new RecordCommitter(next, context).add(load.additionIn(context), earliestMs(), true);
+      new RecordCommitter(next, context)
+          .add(load.additionIn(context, !own.files().isEmpty()), earliestMs(), true);
     }
     next.change(work.files(), NetCommitter.summaryOf(used));
     return new PrivateHead(next.json(earliestMs()), work.rows());

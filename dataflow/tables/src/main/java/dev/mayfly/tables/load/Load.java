@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one COPY INTO adds to its table's record. It travels with the commit stage. */
@@ -34,6 +35,7 @@ public final class Load implements Serializable {
   private final String source;
   private final boolean declares;
   private final int parts;
+  private @Nullable String reading;
 
   /** Only the first round of planning asks for them. */
   private final transient List<TaskGraph.Task> tasks = new ArrayList<>();
@@ -68,6 +70,14 @@ public final class Load implements Serializable {
     parts = tasks.size();
   }
 
+  /**
+   * Says how it reads its source. A load that gives rows shows that the files have the columns
+   * which it reads, and the record then {@linkplain LoadRecord#knows knows} this text too.
+   */
+  public void reads(String how) {
+    reading = how;
+  }
+
   public @Nullable String plannedOn() {
     return plannedOn;
   }
@@ -88,7 +98,7 @@ public final class Load implements Serializable {
   }
 
   /** What it adds, for a commit stage that has that stage among its inputs. */
-  public LoadRecord.Addition additionIn(TaskContext commit) throws IOException {
+  public LoadRecord.Addition additionIn(TaskContext commit, boolean gaveRows) throws IOException {
     List<Part> found = new ArrayList<>();
     for (int input = 0; found.size() < parts; input++) {
       for (Segment segment : commit.input(input)) {
@@ -97,6 +107,10 @@ public final class Load implements Serializable {
         }
       }
     }
-    return new LoadRecord.Addition(found, List.of(LoadRecord.tagOf(source)));
+    return new LoadRecord.Addition(
+        found,
+        Stream.concat(Stream.of(source), Stream.ofNullable(gaveRows ? reading : null))
+            .map(LoadRecord::tagOf)
+            .toList());
   }
 }

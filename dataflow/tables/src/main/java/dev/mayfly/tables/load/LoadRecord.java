@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot does too, until a load gives it another.
  *
  * @param location null if the table has no record
- * @param sources a tag for each location that a load has read
+ * @param sources a tag for each location that a load has read, and for each way in which that gave
+ *     rows
  */
 public record LoadRecord(@Nullable String location, List<Part> parts, List<String> sources) {
   /** In a snapshot's summary, the location of its record. */

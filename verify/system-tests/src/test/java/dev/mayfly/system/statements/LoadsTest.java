@@ -338,4 +338,23 @@ class LoadsTest {
     assertThat(numbers(sql)).isEqualTo("3 9");
     assertThat(counts(sql.run("COPY INTO u FROM raw"))).isEqualTo("0 rows, 0 files");
   }
+
+  @Test
+  void aKeyThatEarlierFilesHadMayBeInNoneOfTheNewOnes() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "optional");
+    sql.run("CREATE TABLE t (n INT, tip INT)");
+    String load =
+        "CREATE EXTERNAL TABLE raw (n INT, %s INT) LOCATION 'optional/'; COPY INTO t FROM raw";
+    cluster.store().put("optional/a.jsonl", new byte[0]);
+    sql.run(load.formatted("tpi"));
+    cluster.store().put("optional/b.jsonl", "{\"n\": 1, \"tip\": 5}\n".getBytes(UTF_8));
+    sql.assertRefused(load.formatted("tpi"), "has the column tpi");
+    sql.run(load.formatted("tip"));
+    cluster.store().put("optional/c.jsonl", "{\"n\": 2}\n".getBytes(UTF_8));
+
+    sql.assertRefused(load.formatted("tpi"), "has the column tpi");
+    sql.run(load.formatted("tip"));
+
+    assertThat(sql.rows("SELECT * FROM t ORDER BY n")).containsExactly("1 5", "2 null");
+  }
 }
