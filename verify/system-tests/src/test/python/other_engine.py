@@ -28,13 +28,27 @@ def rows(table: Table, condition: str) -> list[str]:
     return sorted("|".join(str(value) for value in row.values()) for row in found)
 
 
-def append(table: Table, *lines: str) -> list[str]:
-    schema = table.schema().as_arrow()
+def parse(table: Table, lines: tuple[str, ...]) -> pa.Table:
+    schema = pa.schema(field.remove_metadata() for field in table.schema().as_arrow())
     columns = zip(*(line.split("|") for line in lines), strict=True)
-    arrays = [
-        pa.array(values).cast(field.type) for values, field in zip(columns, schema, strict=True)
-    ]
-    table.append(pa.Table.from_arrays(arrays, schema=schema))
+    return pa.table(list(map(pa.array, columns)), names=schema.names).cast(schema)
+
+
+def store(table: Table, values: pa.Table) -> list[str]:
+    """Returns the location and the size of a new file."""
+    file = table.io.new_output(f"{table.location()}/data/{uuid.uuid4()}.parquet")
+    with file.create() as out:
+        pq.write_table(values, out)
+    return [file.location, str(len(file))]
+
+
+def append(table: Table, *lines: str) -> list[str]:
+    table.append(parse(table, lines))
+    return []
+
+
+def adopt(table: Table, *lines: str) -> list[str]:
+    table.add_files(store(table, parse(table, lines))[:1])
     return []
 
 
@@ -46,15 +60,12 @@ def delete(table: Table, condition: str) -> list[str]:
 def keys(table: Table, *ids: str) -> list[str]:
     """Stores a file of values of the first column, which pyiceberg itself can't commit as deletes."""
     schema = pa.schema([table.schema().as_arrow().field(0)])
-    file = table.io.new_output(f"{table.location()}/data/{uuid.uuid4()}.parquet")
-    with file.create() as out:
-        pq.write_table(pa.Table.from_arrays([pa.array(map(int, ids))], schema=schema), out)
-    return [file.location, str(len(file))]
+    return store(table, pa.Table.from_arrays([pa.array(map(int, ids))], schema=schema))
 
 
 def main() -> None:
     operations: dict[str, Callable[..., list[str]]] = {
-        each.__name__: each for each in (rows, append, delete, keys)
+        each.__name__: each for each in (rows, append, adopt, delete, keys)
     }
     catalog = RestCatalog("lake", uri=sys.argv[1], **STORE)
     for line in sys.stdin:

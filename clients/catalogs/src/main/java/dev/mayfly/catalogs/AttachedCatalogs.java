@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -155,10 +156,25 @@ public final class AttachedCatalogs {
     var _ = remote.ask(new Remote.Question(Remote.Kind.SCHEMAS, name, catalog, null));
   }
 
+  /** A new folder for a table, if its schema has a location. Glue chooses none by itself. */
+  Optional<String> newLocationOf(EntryName table, Attachment catalog) throws IOException {
+    List<String> ofSchema =
+        remote.ask(new Remote.Question(Remote.Kind.LOCATION, table, catalog, null)).names();
+    String folder = table.name().replaceAll("\\W", "_") + "-" + UUID.randomUUID();
+    return Objects.requireNonNull(ofSchema).stream()
+        .findFirst()
+        .map(location -> location.replaceFirst("/*$", "/" + folder));
+  }
+
   /** Every catalog, and those of their schemas and tables on which the user has a right. */
   synchronized CatalogListing all() throws IOException {
     if (all == null) {
-      all = log.read(CatalogRequest.CATALOGS);
+      // A scheduler of the release before would refuse the second request.
+      CatalogListing none = log.read(CatalogRequest.named(List.of()));
+      all =
+          Objects.requireNonNullElse(none.level(), 0) < Attachment.LEVEL
+              ? none
+              : log.read(CatalogRequest.CATALOGS);
     }
     return all;
   }

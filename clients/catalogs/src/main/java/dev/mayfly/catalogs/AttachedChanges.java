@@ -1,7 +1,5 @@
 package dev.mayfly.catalogs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.catalog.Attachment;
@@ -10,7 +8,6 @@ import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Place;
@@ -20,15 +17,12 @@ import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.sql.script.Tokens;
-import dev.mayfly.tables.Table;
-import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -37,9 +31,6 @@ import java.util.stream.Collectors;
  */
 public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn user) {
   private static final String PREFIXES = "prefixes";
-
-  /** Lets a statement that is sent again know the table that it has created. */
-  private static final String CREATED_BY = "mayfly.created-by";
 
   /** Refuses a change that Mayfly does not make in an attached catalog. */
   public static void requireSupported(Statement.Change change) {
@@ -104,7 +95,7 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
     return List.of(Write.attach(name, attachment, null));
   }
 
-  private static List<Write> skipped(Target taken, Statement.IfExists ifExists, Code code) {
+  static List<Write> skipped(Target taken, Statement.IfExists ifExists, Code code) {
     if (ifExists != Statement.IfExists.SKIP) {
       throw taken.place().error(code, "'" + taken.name() + "' already exists");
     }
@@ -129,7 +120,7 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
     return Attachment.ofCatalog(prefixes, properties);
   }
 
-  private static String prefixOf(String given) {
+  static String prefixOf(String given) {
     return given.replaceFirst("^s3[an]://", "s3://") + (given.endsWith("/") ? "" : "/");
   }
 
@@ -147,71 +138,6 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
         + attachment.prefixes().stream()
             .map(Tokens::quoteText)
             .collect(Collectors.joining(", ", "   " + PREFIXES + " = ARRAY[", "]\n)"));
-  }
-
-  /**
-   * Creates an empty table at once, and returns the write that makes the user its owner.
-   *
-   * @param definer defines it, given the statement's properties other than {@code location}
-   * @param words the statement's
-   */
-  public List<Write> create(
-      Statement.CreateTable create,
-      EntryName name,
-      Function<List<Statement.Property>, Table> definer,
-      List<String> words)
-      throws IOException {
-    Map<Boolean, List<Statement.Property>> given =
-        create.properties().stream()
-            .collect(Collectors.partitioningBy(each -> each.name().name().equals("location")));
-    Table defined = definer.apply(given.getOrDefault(false, List.of()));
-    String location =
-        given.getOrDefault(true, List.of()).stream()
-            .map(each -> String.join(",", each.values()))
-            .findFirst()
-            .orElse(null);
-    if (location != null && !user.trusted()) {
-      throw create
-          .target()
-          .place()
-          .error(Code.PERMISSION_DENIED, "Only a trusted user may name a location");
-    }
-    EntryName schema = name.containers().getFirst();
-    CatalogListing found =
-        log.read(
-            CatalogRequest.named(List.of(name))
-                .changing(List.of(new CatalogRequest.Change(schema, List.of(Privilege.CREATE)))));
-    if (found.find(name.governors().getLast()).isEmpty()) {
-      throw create
-          .target()
-          .place()
-          .error(Code.CATALOG_NOT_FOUND, "Catalog '" + name.catalog() + "' not found");
-    } else if (location != null
-        && !AttachedCatalogs.attachmentOf(name, found).covers(prefixOf(location))) {
-      throw new BadInputException(location + " lies under none of its catalog's prefixes.");
-    }
-    String sender = UUID.nameUUIDFromBytes((user.name() + " " + words).getBytes(UTF_8)).toString();
-    String request = defined.requestToCreate(name.name(), location, Map.of(CREATED_BY, sender));
-    OutsideTable table = catalogs.ask(Remote.Kind.LOAD, name, found, null);
-    if (table == null) {
-      table = catalogs.ask(Remote.Kind.CREATE, name, found, request);
-    }
-    if (table == null
-        || !sender.equals(table.property(CREATED_BY))
-        || table.sequence() > 0
-        || found.governing(name, table.uuid()).orElseThrow().name().equals(name)) {
-      return skipped(create.target(), create.ifExists(), Code.TABLE_ALREADY_EXISTS);
-    }
-    try {
-      var _ = table.folder();
-    } catch (BadInputException e) {
-      throw new BadInputException(
-          "The catalog has created %s under none of its prefixes, so Mayfly can't use it. Drop it with another engine, and give it a location."
-              .formatted(name),
-          e);
-    }
-    return List.of(
-        Write.attach(name, Attachment.ofTable(table.uuid()), found.find(name).orElse(null)));
   }
 
   /**

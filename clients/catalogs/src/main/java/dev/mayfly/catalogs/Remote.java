@@ -16,6 +16,7 @@ public interface Remote {
   enum Kind {
     SCHEMAS,
     TABLES,
+    LOCATION,
     LOAD,
     CREATE
   }
@@ -31,7 +32,8 @@ public interface Remote {
   /**
    * The answer.
    *
-   * @param names of schemas or tables. Null if what should hold them does not exist
+   * @param names of schemas or tables, or a schema's location if it has one. Null if what should
+   *     hold them does not exist
    * @param metadata a table's. Null if there is none to load, or the name of a new one is taken
    */
   record Answer(@Nullable List<String> names, @Nullable String metadata) {}

@@ -1,6 +1,5 @@
 package dev.mayfly.catalogs;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
@@ -52,6 +51,7 @@ public final class Remotes {
     return switch (question.kind()) {
       case SCHEMAS -> new Remote.Answer(catalog.namespaces(), null);
       case TABLES -> new Remote.Answer(catalog.tables(name.schema()).orElse(null), null);
+      case LOCATION -> new Remote.Answer(catalog.locationOf(name.schema()).stream().toList(), null);
       case LOAD -> tableIn(catalog.load(name.schema(), name.name()), 404);
       case CREATE -> create(catalog, name, Objects.requireNonNull(question.request()));
     };

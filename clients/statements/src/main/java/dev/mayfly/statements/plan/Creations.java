@@ -3,6 +3,7 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.TableCreation;
 import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.catalogs.reading.CatalogSource;
 import dev.mayfly.catalogs.reading.StoredDefinition;
@@ -27,7 +28,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -92,17 +92,13 @@ final class Creations {
   Draft table(Statement.CreateTable create) throws IOException {
     List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
     if (create.target().name().isAttached()) {
-      Function<List<Statement.Property>, Table> definer =
-          given ->
-              catalog.define(
-                  create.target().name(),
-                  TableProperties.of(given)
-                      .withoutUpkeep()
-                      .define(columns, create.comment(), Table.SETTINGS_LEVEL));
-      return Draft.of(
-          catalog
-              .attachedChanges()
-              .create(create, UsedNames.nameOf(create.target()), definer, script.words()));
+      var creation =
+          new TableCreation(catalog.attachedChanges(), create, UsedNames.nameOf(create.target()));
+      TableDefinition definition =
+          TableProperties.of(creation.properties())
+              .withoutUpkeep()
+              .define(columns, create.comment(), Table.SETTINGS_LEVEL);
+      return Draft.of(creation.run(define(create.target(), definition), script.words()));
     }
     TableProperties properties = TableProperties.of(create.properties());
     Vacancy vacancy = vacancy(create.target(), EntryKind.TABLE, create.ifExists(), List.of());

@@ -63,6 +63,16 @@ public final class RestCatalog implements AutoCloseable {
     return name.toString();
   }
 
+  /** Where a namespace says that its tables lie. */
+  public Optional<String> locationOf(String namespace) throws IOException {
+    return Optional.ofNullable(
+        caller
+            .get(URI.create(addressOf(namespace)))
+            .require()
+            .at("/properties/location")
+            .textValue());
+  }
+
   /** The names of a namespace's tables, or nothing if there is no such namespace. */
   public Optional<List<String>> tables(String namespace) throws IOException {
     return listed(tablesOf(namespace), "identifiers", table -> table.path("name").asText());
@@ -105,8 +115,12 @@ public final class RestCatalog implements AutoCloseable {
   }
 
   private String tablesOf(String namespace) throws IOException {
+    return addressOf(namespace) + "/tables";
+  }
+
+  private String addressOf(String namespace) throws IOException {
     Paths own = paths();
-    return own.namespaces() + "/" + segment(namespace.replace(".", own.separator())) + "/tables";
+    return own.namespaces() + "/" + segment(namespace.replace(".", own.separator()));
   }
 
   /** A server would take these names for steps in the path, however they are spelled. */

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -204,7 +205,9 @@ class AttachedReadsTest {
   @Test
   void whoeverCreatesATableOwnsIt() throws Exception {
     Analyst di = Analyst.untrusted(cluster, "di");
-    server.catalog().createNamespace(Namespace.of("made"));
+    server
+        .catalog()
+        .createNamespace(Namespace.of("made"), Map.of("location", "s3://lake/tables/ours/"));
     admin.run("GRANT CREATE ON SCHEMA lake.made TO di");
     String create =
         "CREATE TABLE lake.made.t (id bigint NOT NULL, day date) COMMENT 'mine'"
@@ -216,9 +219,18 @@ class AttachedReadsTest {
     assertThat(made.spec().fields())
         .singleElement()
         .matches(field -> field.name().equals("day_month"));
+    assertThat(made.location()).startsWith("s3://lake/tables/ours/t-");
     assertThat(made.sortOrder().fields()).hasSize(1);
     assertThat(made.properties()).containsEntry("comment", "mine");
     assertThat(di.query("SELECT count(*) FROM lake.made.t")).containsExactly("0");
+    di.run("GRANT INSERT ON lake.made.t TO ed");
+    Analyst ed = Analyst.untrusted(cluster, "ed");
+    assertThat(ed.run("INSERT INTO lake.made.t VALUES (1, NULL)")).isEqualTo(1);
+    ed.isDenied(
+        "SELECT * FROM lake.made.t",
+        "INSERT OVERWRITE lake.made.t VALUES (2, NULL)",
+        "UPDATE lake.made.t SET id = 2");
+    assertThat(di.run("DELETE FROM lake.made.t")).isEqualTo(1);
     assertThat(di.failureOf(create).getMessage()).contains("already exists");
     di.isDenied(
         "CREATE TABLE lake.made.u (id bigint) WITH (location = 's3://lake/tables/db/events')");

@@ -3,10 +3,13 @@ package dev.mayfly.system.attached;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.statements.Outcome;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.IcebergServer;
 import dev.mayfly.system.fixture.OtherEngine;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.Shouting;
 import dev.mayfly.system.statements.Analyst;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,7 +90,15 @@ class AttachedWritesTest {
             TableIdentifier.of("db", name),
             COLUMNS,
             spec,
-            Map.of("write.delete.mode", mode, "write.update.mode", mode, "write.merge.mode", mode));
+            Map.of(
+                "write.delete.mode",
+                mode,
+                "write.update.mode",
+                mode,
+                "write.merge.mode",
+                mode,
+                "commit.manifest.min-count-to-merge",
+                mode.equals("merge-on-read") ? "2" : "100"));
     return other.table(name);
   }
 
@@ -103,9 +114,12 @@ class AttachedWritesTest {
     MEANWHILE.put(
         table,
         () -> {
-          if (requests.incrementAndGet() == 2) {
-            rival.run();
-            acted.set(true);
+          // A gateway's requests come side by side, and all must wait for the rival.
+          synchronized (requests) {
+            if (requests.incrementAndGet() == 2) {
+              rival.run();
+              acted.set(true);
+            }
           }
           return null;
         });
@@ -281,21 +295,70 @@ class AttachedWritesTest {
         .containsExactlyInAnyOrder(0, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateRetryDoesNotUndoNewerWork(boolean hadAJob) throws Exception {
+    String name = "late_" + hadAJob;
+    create(name, BY_PART, "copy-on-write");
+    other.append(name, "1|a|old", "2|b|old");
+    if (hadAJob) {
+      sql.run("CREATE TABLE " + name + " AS SELECT 0 AS n");
+    }
+    String overwrite =
+        "INSERT OVERWRITE lake.db." + name + " SELECT 10 / n, '%s', 'ours' FROM " + name;
+    for (String part : List.of("a", "b")) {
+      sql.withKey(name + part)
+          .assertRefused(overwrite.formatted(part), hadAJob ? "zero" : "does not exist");
+    }
+    sql.run("CREATE OR REPLACE TABLE " + name + " AS SELECT 2 AS n");
+    other.append(name, "3|a|newer");
+
+    sql.withKey(name + "a").assertRefused(overwrite.formatted("a"), name + " has been written");
+    sql.withKey(name + "b").run(overwrite.formatted("b"));
+
+    assertBothRead(name, "1|a|old", "3|a|newer", "5|b|ours");
+  }
+
   @Test
-  void aLateRetryDoesNotUndoNewerWork() throws Exception {
-    create("late", BY_PART, "copy-on-write");
-    other.append("late", "1|a|old", "2|b|old");
-    sql.run("CREATE TABLE divisor AS SELECT 0 AS n");
-    String overwrite = "INSERT OVERWRITE lake.db.late SELECT 10 / n, '%s', 'ours' FROM divisor";
-    sql.withKey("late/a").assertRefused(overwrite.formatted("a"), "zero");
-    sql.withKey("late/b").assertRefused(overwrite.formatted("b"), "zero");
-    sql.run("UPDATE divisor SET n = 2");
-    other.append("late", "3|a|newer");
+  void aFileWithNoIdsIsRewrittenWithAllItsValues() throws Exception {
+    Table table = create("adopted", BY_PART, "copy-on-write");
+    other.adopt("adopted", "1|a|x", "2|a|y");
+    table.refresh();
+    table.updateSchema().renameColumn("note", "remark").commit();
 
-    sql.withKey("late/a").assertRefused(overwrite.formatted("a"), "lake.db.late has been written");
-    sql.withKey("late/b").run(overwrite.formatted("b"));
+    sql.run("DELETE FROM lake.db.adopted WHERE id = 1");
 
-    assertBothRead("late", "1|a|old", "3|a|newer", "5|b|ours");
+    assertBothRead("adopted", "2|a|y");
+  }
+
+  @Test
+  void theCommandAndAJavaJobWriteThereToo(@TempDir Path dir) throws Exception {
+    sql.run("CREATE TABLE lake.db.words (word varchar, id int)");
+    Command.run(cluster.folder(), "sql", "INSERT INTO lake.db.words VALUES ('a', 1)")
+        .assertSucceeded();
+    Command.run(
+            cluster.folder(),
+            "submit",
+            TestJar.path(),
+            Shouting.class.getName(),
+            "--key=words",
+            "lake.db.words",
+            "lake.db.words")
+        .assertSucceeded();
+
+    assertBothRead("words", "A|1", "a|1");
+    assertThat(sql.rows("EXPLAIN DELETE FROM lake.db.words WHERE id = 1")).isNotEmpty();
+    sql.run("TRUNCATE TABLE lake.db.words");
+    assertBothRead("words");
+  }
+
+  @Test
+  void aTypeThatIsNotWrittenAndAFolderBeyondThePrefixesAreRefused() {
+    Table table = create("odd", BY_PART, "copy-on-write");
+    table.updateLocation().setLocation("s3://lake/elsewhere").commit();
+    sql.assertRefused("DELETE FROM lake.db.odd", "none of its catalog's prefixes");
+    table.updateSchema().addColumn("digest", Types.FixedType.ofLength(4)).commit();
+    sql.assertRefused("DELETE FROM lake.db.odd", "digest has the type fixed[4]");
   }
 
   @Test
