@@ -3,6 +3,7 @@ package dev.mayfly.gateway.iceberg;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.http.Response;
@@ -12,8 +13,11 @@ import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.tables.commit.ViewProperties;
+import dev.mayfly.tables.metadata.RecentHistory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,10 +25,13 @@ import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
-/** Answers with a table's head as it is stored. Thread-safe. */
+/** Answers with a table's head, and its {@link RecentHistory}. Thread-safe. */
 final class Heads {
   private static final int MOST_BYTES = 48 << 20;
   private static final int SMALL_BYTES = 1 << 20;
+
+  /** How many times its size JSON takes while it is parsed. */
+  private static final int PARSED = 6;
 
   /** Memory for the heads that are being read. A user holds, or waits for, only a share of it. */
   private record Lane(Semaphore memory, int share, Map<String, Semaphore> shares) {
@@ -32,7 +39,7 @@ final class Heads {
       this(new Semaphore(share * users, true), share, new ConcurrentHashMap<>());
     }
 
-    Response holding(String user, int bytes, Parallel.Call<Response> read)
+    byte[] holding(String user, int bytes, Parallel.Call<byte[]> read)
         throws IOException, InterruptedException {
       Semaphore own = shares.computeIfAbsent(user, _ -> new Semaphore(share, true));
       own.acquire(bytes);
@@ -83,11 +90,39 @@ final class Heads {
     if (head.size() > MOST_BYTES) {
       throw unusable(head, "has over " + (MOST_BYTES >> 20) + " MiB; expire some snapshots");
     }
-    return (head.size() <= SMALL_BYTES ? small : large)
-        .holding(user, (int) head.size(), () -> read(head, trusted));
+    byte[] stored =
+        (head.size() <= SMALL_BYTES ? small : large)
+            .holding(user, (int) head.size(), () -> read(head, trusted));
+    long more = RecentHistory.bytesFor(stored);
+    return Response.json(
+        200,
+        more == 0
+            ? stored
+            : large.holding(
+                user,
+                (int) Math.min(MOST_BYTES, PARSED * (stored.length + more)),
+                () -> withHistory(stored)));
   }
 
-  private Response read(Head head, boolean trusted) throws IOException {
+  /** A lost archive must not keep anyone from the current rows. */
+  private byte[] withHistory(byte[] stored) throws IOException {
+    try {
+      return RecentHistory.addedTo(
+          stored,
+          (file, offset, length) -> store.read(file.key(), offset, length, null),
+          Instant.now());
+    } catch (BadInputException damaged) {
+      return stored;
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchObjectException
+          || e.getCause() instanceof ObjectChangedException) {
+        return stored;
+      }
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private byte[] read(Head head, boolean trusted) throws IOException {
     int size = (int) head.size();
     byte[] front =
         "{\"metadata-location\":%s,\"metadata\":"
@@ -101,14 +136,12 @@ final class Heads {
         throw unusable(head, "is damaged: it fails its checksum");
       }
       body[body.length - 1] = '}';
-      return Response.json(
-          200,
-          trusted
-              ? body
-              : STORED_PARTS
-                  .matcher(new String(body, ISO_8859_1))
-                  .replaceAll("$1")
-                  .getBytes(ISO_8859_1));
+      return (trusted
+          ? body
+          : STORED_PARTS
+              .matcher(new String(body, ISO_8859_1))
+              .replaceAll("$1")
+              .getBytes(ISO_8859_1));
     } catch (NoSuchObjectException | ObjectChangedException e) {
       throw unusable(head, "is missing or cut short");
     }

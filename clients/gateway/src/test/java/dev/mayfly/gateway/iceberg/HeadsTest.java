@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.http.Response;
+import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -80,6 +84,53 @@ class HeadsTest {
     } finally {
       storageAnswers.complete(null);
     }
+  }
+
+  /** Stores a part of a history that has one snapshot, and returns its location. */
+  private String archiveOf(int id, Duration age, int padding) throws IOException {
+    byte[] bytes = ("{" + historyOf(id, age) + " ".repeat(padding) + "}").getBytes(UTF_8);
+    String key = "%d.%d.%08x.json".formatted(id, bytes.length, Hashes.crc32c(bytes));
+    store.put(key, bytes);
+    return "s3://lake/" + key;
+  }
+
+  private static String historyOf(int id, Duration age) {
+    String entry =
+        "[{'snapshot-id':%d,'timestamp-ms':%d}]"
+            .formatted(id, Instant.now().minus(age).toEpochMilli());
+    return ("'snapshots':" + entry + ",'snapshot-log':" + entry).replace('\'', '"');
+  }
+
+  private List<Integer> servedWith(String... archives) throws Exception {
+    String properties =
+        "'properties':{'mayfly.history':'%s'}".formatted(String.join(" ", archives));
+    byte[] head =
+        ("{" + historyOf(9, Duration.ZERO) + "," + properties.replace('\'', '"') + "}")
+            .getBytes(UTF_8);
+    store.put("head", head);
+    Response answer =
+        heads.loadCurrent(
+            "ana", false, () -> new Head("head", head.length, (int) Hashes.crc32c(head)));
+    var table = Json.MAPPER.readTree(((Response.Bytes) answer.body()).bytes()).path("metadata");
+    assertThat(table.path("snapshot-log")).isEqualTo(table.path("snapshots"));
+    return table
+        .path("snapshots")
+        .valueStream()
+        .map(each -> each.path("snapshot-id").asInt())
+        .toList();
+  }
+
+  @Test
+  void aHeadIsServedWithAWeekOfItsArchivedSnapshotsIfThoseFit() throws Exception {
+    String older = archiveOf(1, Duration.ofDays(9), 0);
+    String current = archiveOf(2, Duration.ofDays(8), 0);
+    String recent = archiveOf(4, Duration.ofDays(1), 0);
+
+    assertThat(servedWith(older, current, recent)).containsExactly(2, 4, 9);
+    assertThat(servedWith(current, archiveOf(3, Duration.ofDays(2), 8 << 20), recent))
+        .containsExactly(4, 9);
+    store.delete(List.of(recent.substring("s3://lake/".length())));
+    assertThat(servedWith(current, recent)).containsExactly(9);
   }
 
   @Test

@@ -32,7 +32,7 @@ import org.apache.iceberg.util.JsonUtil;
  */
 public final class History {
   /** The archives' locations, the oldest first, with spaces between them. */
-  private static final String ARCHIVES = "mayfly.history";
+  static final String ARCHIVES = "mayfly.history";
 
   static final String ID = "snapshot-id";
   static final String SNAPSHOTS = "snapshots";
@@ -161,7 +161,7 @@ public final class History {
   }
 
   /** Returns what it removes. A gap in the log would give some time the wrong snapshot. */
-  private static ObjectNode removeAllBut(Set<Long> staying, ObjectNode table) {
+  static ObjectNode removeAllBut(Set<Long> staying, ObjectNode table) {
     Predicate<JsonNode> stays = each -> staying.contains(idOf(each));
     List<JsonNode> snapshots = elements(table.path(SNAPSHOTS)).toList();
     List<JsonNode> log = elements(table.path(LOG)).toList();
@@ -174,7 +174,7 @@ public final class History {
     return removed;
   }
 
-  private static Stream<JsonNode> elements(JsonNode array) {
+  static Stream<JsonNode> elements(JsonNode array) {
     return StreamSupport.stream(array.spliterator(), false);
   }
 
@@ -186,7 +186,7 @@ public final class History {
     return JsonUtil.parse(TableMetadataParser.toJson(table), ObjectNode.class::cast);
   }
 
-  private static JsonNode read(String archive, FileIO storage) {
+  static JsonNode read(String archive, FileIO storage) {
     try (InputStream in = storage.newInputFile(archive).newStream()) {
       return JsonUtil.mapper().readTree(in);
     } catch (IOException e) {

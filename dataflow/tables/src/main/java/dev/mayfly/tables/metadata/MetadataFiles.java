@@ -256,4 +256,10 @@ public final class MetadataFiles implements FileIO {
       written.put(location, bytes);
     }
   }
+
+  /** The size in the name of a file that Mayfly wrote. */
+  static long sizeIn(String location) {
+    Matcher name = NAME.matcher(location);
+    return name.matches() ? Long.parseLong(name.group(1)) : 0;
+  }
 }

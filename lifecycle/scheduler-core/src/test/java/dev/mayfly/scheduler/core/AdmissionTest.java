@@ -81,6 +81,20 @@ class AdmissionTest {
   }
 
   @Test
+  void smallWritesPushOnlyEachOtherOutOfTheHistory() {
+    TableRig tables = new TableRig();
+    tables.define(ANA, TableRig.creation("t"));
+    String nightly = tables.rig.submit(ANA, stage(0));
+    for (int i = 0; i < 5; i++) {
+      tables.insert("t", 1);
+    }
+    tables.rig.now = tables.rig.now.plus(Duration.ofMinutes(12));
+    tables.rig.passSeconds(5);
+
+    assertThat(tables.rig.core.jobs()).hasSize(6).extracting(JobStatus::id).contains(nightly);
+  }
+
+  @Test
   void pathIsHeldByOneJobAndMayNotNest() {
     idOf(rig.reserve(ANA, "a/b"));
     for (String path : List.of("a", "a/b", "a/b/c")) {

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.core.state.PlanLoad;
@@ -11,14 +12,35 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Keeps gateways' small queries, which are many, from pushing other jobs out of the history. */
+/**
+ * Keeps small queries and small writes, which are many, from pushing other jobs out of the history.
+ */
 public final class JobHistory {
   private static final long SMALL_WORKER_MS = 60_000;
 
+  /** Each has its own room. When memory is short, they go in this order. */
+  enum Kind {
+    SMALL_QUERY,
+    SMALL_WRITE,
+    OTHER
+  }
+
   private JobHistory() {}
 
+  /** A write that has failed counts as any other job, since somebody will want to know why. */
+  static Kind kindOf(Job job) {
+    if (isSmallQuery(job)) {
+      return Kind.SMALL_QUERY;
+    }
+    return job.state() == JobState.SUCCEEDED
+            && job.commit().hasRows()
+            && job.tally(Tally.WORKER_MILLIS) < SMALL_WORKER_MS
+        ? Kind.SMALL_WRITE
+        : Kind.OTHER;
+  }
+
   /** The reservation with which a gateway closes a statement that it did not run counts as one. */
-  static boolean isSmallQuery(Job job) {
+  private static boolean isSmallQuery(Job job) {
     return job.output().startsWith(GatewayKeys.RESULTS)
         && !KeySend.isKeptBy(job)
         && job.tally(Tally.WORKER_MILLIS) < SMALL_WORKER_MS;
@@ -42,12 +64,12 @@ public final class JobHistory {
     return state.jobs().size() / 5;
   }
 
-  /** The ended jobs beyond the newest {@code most} small queries, and as many others. */
+  /** The ended jobs beyond the newest {@code most} of each kind. */
   static Set<Job> beyond(int most, Collection<Job> oldestFirst) {
     Set<Job> excess = new HashSet<>();
     oldestFirst.stream()
         .filter(job -> job.state().ended())
-        .collect(Collectors.partitioningBy(JobHistory::isSmallQuery))
+        .collect(Collectors.groupingBy(JobHistory::kindOf))
         .values()
         .forEach(kind -> excess.addAll(kind.subList(0, Math.max(0, kind.size() - most))));
     return excess;

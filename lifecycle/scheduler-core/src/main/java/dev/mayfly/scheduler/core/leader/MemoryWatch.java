@@ -106,12 +106,12 @@ final class MemoryWatch {
                 .formatted(held >> 20, limit >> 20));
   }
 
-  /** The jobs that the history has no room for: small queries first, and the oldest first. */
+  /** The jobs that the history has no room for: small ones first, and the oldest first. */
   Set<Job> crowdedOut() {
     var swept =
         context.state.jobs().stream()
             .filter(Job::swept)
-            .sorted(Comparator.comparing(job -> !JobHistory.isSmallQuery(job)))
+            .sorted(Comparator.comparing(JobHistory::kindOf))
             .toList();
     Set<Job> out = new HashSet<>();
     long bytes = 0;
