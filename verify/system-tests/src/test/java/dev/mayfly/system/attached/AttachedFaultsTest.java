@@ -3,7 +3,14 @@ package dev.mayfly.system.attached;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.catalogs.Connections;
+import dev.mayfly.catalogs.sending.Courier;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.scheduler.api.catalog.Attachment;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Errand;
+import dev.mayfly.scheduler.api.catalog.ErrandReport;
+import dev.mayfly.scheduler.api.catalog.OutsideTarget;
 import dev.mayfly.scheduler.api.catalog.Unsettled;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.system.attached.CatalogProxy.Answer;
@@ -12,11 +19,17 @@ import dev.mayfly.system.attached.CatalogProxy.Kind;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -330,5 +344,68 @@ class AttachedFaultsTest {
 
     Eventually.get("the load has ended", load);
     lake.assertRows(table, "0", "1");
+  }
+
+  @Test
+  void aRequestIsNeverSentIfItDoesMoreOrItsFilesAreOld() throws Exception {
+    String table = lake.create("unsent");
+    var held = new CompletableFuture<Call>();
+    lake.proxy.follow(
+        table,
+        call -> {
+          if (call.kind() != Kind.COMMIT) {
+            return call.forward();
+          }
+          held.complete(call);
+          return Answer.error(503);
+        });
+    Future<Outcome.Finished> load = lake.startLoad(table, 1);
+    String body = Eventually.get("a request is sealed", held).body();
+    long before = lake.currentSnapshot(table);
+
+    for (String forged :
+        List.of(
+            body.replace(
+                "\"updates\":[",
+                "\"updates\":[{\"action\":\"set-location\",\"location\":\"s3://lake/x\"},"),
+            body.replace("\"parent-snapshot-id\"", "\"other\""),
+            body.replace("/unsent/data/", "/other/data/"),
+            "")) {
+      assertThat(sendDirectly(table, body, forged, Duration.ZERO).detail()).contains("does more");
+    }
+    assertThat(lake.currentSnapshot(table)).isEqualTo(before);
+    ErrandReport old = sendDirectly(table, body, body, Duration.ofHours(49));
+    assertThat(old.finding()).isEqualTo(ErrandReport.Finding.HOPELESS);
+    assertThat(old.detail()).contains("2 days old");
+    lake.assertRows(table, "0");
+
+    lake.proxy.follow(table, Call::forward);
+    Eventually.get("the load has ended", load);
+    lake.assertRows(table, "0", "1");
+  }
+
+  /** Plays a gateway whose clock is ahead, and which has no proxy in its way. */
+  private static ErrandReport sendDirectly(String table, String sealed, String sent, Duration ahead)
+      throws Exception {
+    var mark =
+        JsonUtil.mapper().readTree(sealed).at("/updates/2/updates").properties().iterator().next();
+    Table stored = lake.other.table(table);
+    var errand =
+        new Errand(
+            mark.getValue().asText(),
+            new OutsideTarget(
+                EntryName.attached("lake", "db", table),
+                stored.uuid().toString(),
+                stored.location() + "/data/"),
+            Attachment.ofCatalog(
+                List.of("s3://lake/"),
+                Map.of("iceberg.rest-catalog.uri", lake.server.url().toString())),
+            mark.getKey(),
+            null,
+            new Errand.Send(
+                Base64.getEncoder().encodeToString(sent.getBytes(StandardCharsets.UTF_8)), false));
+    return new Courier(
+            new Connections(Map.of()), lake.cluster.store(), Clock.offset(Clock.systemUTC(), ahead))
+        .run(errand);
   }
 }

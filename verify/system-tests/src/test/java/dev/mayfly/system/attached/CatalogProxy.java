@@ -45,7 +45,7 @@ final class CatalogProxy implements AutoCloseable {
   }
 
   /** One request, which reaches the catalog each time that it is forwarded. */
-  record Call(Kind kind, HttpClient http, HttpRequest request) {
+  record Call(Kind kind, String body, HttpClient http, HttpRequest request) {
     Answer forward() throws IOException, InterruptedException {
       HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
       return new Answer(reply.statusCode(), reply.body());
@@ -121,7 +121,7 @@ final class CatalogProxy implements AutoCloseable {
               .build();
       String table = exchange.getRequestURI().getPath().replaceFirst(".*/", "");
       Answer answer =
-          byTable.getOrDefault(table, Call::forward).answer(new Call(kind, http, request));
+          byTable.getOrDefault(table, Call::forward).answer(new Call(kind, body, http, request));
       if (answer.status() != 0) {
         byte[] bytes = answer.body().getBytes(UTF_8);
         exchange.sendResponseHeaders(answer.status(), bytes.length == 0 ? -1 : bytes.length);

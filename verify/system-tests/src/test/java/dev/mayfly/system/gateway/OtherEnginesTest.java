@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.Installation;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -17,8 +20,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,6 +124,27 @@ class OtherEnginesTest {
 
       assertThat(response.statusCode()).isEqualTo(403);
       assertThat(response.body()).contains("read-only", name);
+    }
+  }
+
+  @Test
+  void anIncrementalReaderFindsEverySnapshotSinceItsLast() throws Exception {
+    admin.run("CREATE TABLE ana.busy (id bigint)");
+    var _ =
+        Parallel.map(
+            IntStream.range(0, 130).boxed().toList(),
+            26,
+            id ->
+                new Statements(cluster.client())
+                    .execute("INSERT INTO ana.busy VALUES " + id, Session.DEFAULT));
+
+    try (RawClient client = RawClient.of(cluster, admin.token())) {
+      String answer = client.send(1, "GET", "/iceberg/v1/namespaces/ana/tables/busy", "").body();
+      TableMetadata table = LoadTableResponseParser.fromJson(answer).tableMetadata();
+
+      assertThat(table.properties()).containsKey("mayfly.history");
+      assertThat(SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot)).hasSize(130);
+      assertThat(table.snapshotLog()).hasSize(130);
     }
   }
 
