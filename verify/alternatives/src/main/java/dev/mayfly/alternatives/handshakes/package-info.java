@@ -1,0 +1,2 @@
+/** A way to keep the JDK's TLS handshakes off the threads that carry heartbeats. */
+package dev.mayfly.alternatives.handshakes;
