@@ -31,7 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +42,7 @@ class CatalogTest {
   private static final Session SESSION = Session.DEFAULT.inSchema("s");
 
   @TempDir static Path folder;
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
   private static Statements statements;
 
   @BeforeAll
@@ -50,11 +50,6 @@ class CatalogTest {
     cluster = TestCluster.start(folder);
     statements = new Statements(cluster.client());
     statements.execute("CREATE SCHEMA s", SESSION);
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    cluster.close();
   }
 
   @Test

@@ -22,7 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,18 +33,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No resume, and no try with an old clock, undoes what has been written since. */
 class NewerWorkTest {
   @TempDir static Path folder;
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
     cluster = TestCluster.start(folder);
     Path rows = Files.writeString(folder.resolve("arrived.csv"), "n\n1\n");
     Command.run(cluster.folder(), "put", rows.toString(), "arrived/a.csv").assertSucceeded();
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    cluster.close();
   }
 
   /** It keeps the work of a stage, and fails until {@code rates} is mended. */
