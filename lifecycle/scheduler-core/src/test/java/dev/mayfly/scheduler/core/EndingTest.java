@@ -265,6 +265,18 @@ class EndingTest {
   }
 
   @Test
+  void aShortTaskThatOutlastsItsPeersGetsATwinAlthoughItMoves() {
+    String job = startAShortLastStage(0);
+    ScriptedWorker slow = working().getFirst();
+    working().stream().skip(1).forEach(ScriptedWorker::finish);
+
+    rig.pass(Duration.ofMillis(600));
+    working().stream().filter(each -> !each.equals(slow)).forEach(ScriptedWorker::finish);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
   void aTwinIsWithdrawnOnceItsTaskTurnsOutToBeLong() {
     startAShortLastStage(15);
     assertThat(working()).hasSize(16);

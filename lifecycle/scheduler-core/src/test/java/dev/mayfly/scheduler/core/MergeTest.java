@@ -136,6 +136,24 @@ class MergeTest {
   }
 
   @Test
+  void aWideScanKeepsWorkersForItsReadersThroughAStragglerAndLetsTheRestGoAtOnce() {
+    rig = new Rig(1100);
+    scan(1100, true);
+
+    scanners.stream().skip(1).forEach(ScriptedWorker::finish);
+    rig.pass(Duration.ofMillis(500));
+    assertThat(stayed()).isBetween(512L, 600L);
+
+    working(1).forEach(ScriptedWorker::finish);
+    rig.passSeconds(10);
+    assertThat(stayed()).isBetween(256L, 300L);
+  }
+
+  private long stayed() {
+    return scanners.stream().filter(each -> !each.got(ToWorker.MessageCase.DISMISS)).count();
+  }
+
+  @Test
   void aMergeIsNotPacedToSaveOnItsWay() {
     startAMerge();
 

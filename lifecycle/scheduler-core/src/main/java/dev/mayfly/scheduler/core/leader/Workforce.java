@@ -12,7 +12,6 @@ import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.SpareSlots;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,11 +24,6 @@ import java.util.function.ToIntFunction;
 
 /** Keeps as many workers as the waiting tasks can use, and gives them those tasks. */
 final class Workforce {
-  /** A store's request rate seldom leaves work for more readers of one exchange than this. */
-  private static final int MOST_FOR_A_NEXT_STAGE = 512;
-
-  private static final int TASKS_FOR_A_SPARE = 100;
-
   private final LeaderContext context;
   private final Executors executors;
   private final FairQueue queue;
@@ -142,33 +136,6 @@ final class Workforce {
   }
 
   /**
-   * Workers that have finished a task of a job with more stages to come. A last stage of one task
-   * may be planning them. In its last stage, a large job keeps a few for backups.
-   */
-  private int wantedByNextStages() {
-    int wanted = 0;
-    for (Job job : context.state.activeJobs()) {
-      List<Stage> all = job.stages();
-      int finished = all.stream().mapToInt(Stage::finishedCount).max().orElse(0);
-      if (finished > 0 && (!all.getLast().ready() || all.getLast().taskCount() == 1)) {
-        wanted += Math.min(finished, MOST_FOR_A_NEXT_STAGE);
-      } else if (finished > 0) {
-        wanted += Math.min(finished / TASKS_FOR_A_SPARE, all.getLast().leases().size());
-      }
-    }
-    return wanted;
-  }
-
-  /** The tasks of the stages that were planned from measured sizes and can't start yet. */
-  private int plannedAhead() {
-    return context.state.activeJobs().stream()
-        .flatMap(job -> job.stages().stream())
-        .filter(stage -> stage.startedAtMs() == 0 && stage.plannedAtRunTime())
-        .mapToInt(Stage::taskCount)
-        .sum();
-  }
-
-  /**
    * Parked workers hold no slot, so that others start elsewhere. That at most doubles the fleet.
    */
   private int alive() {
@@ -196,6 +163,6 @@ final class Workforce {
     }
     spent.forEach(this::update);
     int retiring = retiringSoon.values().stream().mapToInt(Set::size).sum();
-    dismiss(placement.surplus(retiring, wantedByNextStages(), plannedAhead()), "there is no work");
+    dismiss(placement.surplus(retiring), "there is no work");
   }
 }

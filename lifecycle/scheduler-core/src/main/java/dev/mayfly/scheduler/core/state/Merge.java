@@ -11,16 +11,28 @@ import java.util.List;
 public final class Merge {
   private final List<ObjectRef> inputs;
   private final List<Task> tasks;
+  private final long inputBytes;
+  private final long inputRows;
   SavedMerge.State state = SavedMerge.State.OPEN;
 
   Merge(List<ObjectRef> inputs, List<Task> tasks) {
     this.inputs = List.copyOf(inputs);
+    inputBytes = inputs.stream().mapToLong(ObjectRef::getSize).sum();
+    inputRows = inputs.stream().mapToLong(ObjectRef::getRows).sum();
     this.tasks = List.copyOf(tasks);
     tasks.forEach(task -> task.merge = this);
   }
 
   public List<ObjectRef> inputs() {
     return inputs;
+  }
+
+  public long inputBytes() {
+    return inputBytes;
+  }
+
+  public long inputRows() {
+    return inputRows;
   }
 
   public List<Task> tasks() {

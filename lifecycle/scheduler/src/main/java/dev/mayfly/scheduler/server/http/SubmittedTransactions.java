@@ -48,7 +48,7 @@ final class SubmittedTransactions {
       SubmittedAttachments.check(
           write,
           transaction); // The second would have to be based on a head that does not exist until the
-                        // seal.
+      // seal.
       check(
           (write.action() != Action.ALTER && write.action() != Action.COMMIT)
               || givenHeads.add(write.id()),

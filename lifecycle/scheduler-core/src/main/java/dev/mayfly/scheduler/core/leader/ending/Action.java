@@ -18,7 +18,7 @@ public enum Action {
   MOVE,
   /** Run a task beside an attempt that has fallen behind, and keep whichever gets further. */
   BACKUP,
-  /** Run a short task twice from its start. */
+  /** Run a short task twice. */
   TWIN,
   /** End a lease, and so lose what it has not saved. */
   GIVE_UP,

@@ -87,19 +87,21 @@ final class Batches {
       failed += merge.state() == SavedMerge.State.FAILED ? 1 : 0;
       if (merge.state() == SavedMerge.State.DONE) {
         done++;
-        merge.outputs().forEach(each -> spans.put(each.getKey(), 1.0 / merge.tasks().size()));
-        outputBytes = bytesOf(merge.outputs());
+        List<ObjectRef> outputs = merge.outputs();
+        outputs.forEach(each -> spans.put(each.getKey(), 1.0 / merge.tasks().size()));
+        outputBytes = bytesOf(outputs);
         largestOutputBytes = Math.max(largestOutputBytes, outputBytes);
         writtenBytes -= outputBytes;
-        writtenRows -= rowsOf(merge.outputs());
-        writtenSegments -= merge.outputs().size();
-        countWritten(merge.inputs());
-        double enough = countOf(merge.inputs()) < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
-        shrank |= (double) bytesOf(merge.inputs()) >= enough * (double) outputBytes;
+        writtenRows -= rowsOf(outputs);
+        writtenSegments -= outputs.size();
+        countInputs(merge);
+        shrank = shrank || hasShrunk(merge, outputBytes);
       }
     }
-    merges.open().forEach(merge -> countWritten(merge.inputs()));
-    countWritten(merges.free());
+    merges.open().forEach(this::countInputs);
+    writtenBytes += bytesOf(merges.free());
+    writtenRows += rowsOf(merges.free());
+    writtenSegments += merges.free().size();
     MergeSpec spec = merges.stage().spec().getMerges();
     shrinks = spec.getShrinks() && (shrank || done == 0);
     // Code that fails on one batch will probably fail on the next.
@@ -128,10 +130,15 @@ final class Batches {
     return segments.stream().mapToLong(ObjectRef::getRows).sum();
   }
 
-  private void countWritten(Collection<ObjectRef> segments) {
-    writtenBytes += bytesOf(segments);
-    writtenRows += rowsOf(segments);
-    writtenSegments += segments.size();
+  private void countInputs(Merge merge) {
+    writtenBytes += merge.inputBytes();
+    writtenRows += merge.inputRows();
+    writtenSegments += merge.inputs().size();
+  }
+
+  private boolean hasShrunk(Merge merge, long written) {
+    double enough = countOf(merge.inputs()) < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
+    return (double) merge.inputBytes() >= enough * (double) written;
   }
 
   int writtenSegments() {

@@ -29,6 +29,9 @@ import java.util.function.ToLongFunction;
  * first, and one for each task.
  */
 public final class Decision {
+  /** Forecasts that events prompt are a millisecond apart for so many of a stage's attempts. */
+  private static final int ATTEMPTS_FOR_A_MS = 20;
+
   private final LeaderContext context;
   private final Executors executors;
   private final Recalls recalls;
@@ -125,7 +128,11 @@ public final class Decision {
     due.clear();
     for (Stage stage : stages) {
       Job job = stage.job();
-      if (watches.containsKey(job) && job.stages().contains(stage) && !stage.finished()) {
+      if (watches.containsKey(job)
+          && job.stages().contains(stage)
+          && !stage.finished()
+          && isWorthAForecast(stage)) {
+        watch(stage).promptedAtMs = context.nowMs();
         List<Stage> running =
             job.stages().stream().filter(each -> runs(each) || each.equals(stage)).toList();
         context.serve(
@@ -136,6 +143,11 @@ public final class Decision {
                     .forEach(each -> decide(each, List.of(estimator))));
       }
     }
+  }
+
+  /** The events of a wide stage come in floods, and the next review will see to them anyway. */
+  private boolean isWorthAForecast(Stage stage) {
+    return context.since(watch(stage).promptedAtMs) >= stage.leases().size() / ATTEMPTS_FOR_A_MS;
   }
 
   private JobForecast forecast(Job job, List<Stage> running, int spareSlots) {

@@ -49,7 +49,7 @@ record MergeTimes(Batches batches, double taskRate, double waited, long nowMs) {
   }
 
   Work of(Merge merge, Executors executors) {
-    double bytes = (double) Batches.bytesOf(merge.inputs());
+    double bytes = (double) merge.inputBytes();
     int parts = merge.tasks().size();
     double writing = batches.outputOf(bytes) / parts / taskRate;
     double unread = 0;

@@ -16,6 +16,8 @@ enum Reason {
   CRAWLS,
   /** A fault would take longer to notice than the task takes to run. */
   SHORT_TASK,
+  /** It is short, and still runs when most tasks of its stage have finished. */
+  OUTLASTS_ITS_PEERS,
   /** The stage's readers would have less to read. */
   SPARES_THE_READERS,
   /** The stage's readers are quicker without the merge than by waiting for it. */

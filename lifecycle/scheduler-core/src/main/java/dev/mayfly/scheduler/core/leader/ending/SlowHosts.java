@@ -41,7 +41,7 @@ record SlowHosts(Placement placement) {
     }
     if (stage.lastWave
         && stage.even < NEAR_SECONDS
-        && FEW * stage.count(this::isTooSlow) <= stage.running + placement.idle()) {
+        && FEW * stage.count(this::isTooSlow) <= stage.watch.width) {
       stage.inView.stream().filter(this::isTooSlow).forEach(each -> placement.avoid(each.lease));
     }
   }

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
- * Offers to run short tasks twice from their start, on workers that idle anyway. A job's own code
- * gets no twin, since the loser's process would have to end.
+ * Offers to run short tasks twice, on workers that idle anyway. A job's own code gets no twin,
+ * since the loser's process would have to end.
  *
  * @param timeToLossMs the mean working time between a stage's lost workers
  */
@@ -32,6 +32,12 @@ record Twins(
   /** What any task takes, to fetch its code and to write its result. */
   private static final double LEAST_SECONDS = 0.5;
 
+  /** A task is overdue after this many times its usual time. */
+  private static final double OVERDUE = 1.1;
+
+  /** Twins for all overdue tasks take about this part off a short stage, on average. */
+  private static final double SPARED_PART = 0.15;
+
   /** The part of its link, and of the store's requests, that a short stage gets. */
   private static final double BURST_PACE = 0.5;
 
@@ -45,26 +51,50 @@ record Twins(
         || Math.min(stage.spare, placement.idle(context.classes.of(stage.stage))) < untwinned) {
       return;
     }
-    double notice =
-        (double) (context.settings.heartbeat().toMillis() + RemedyBudget.LEAST_DOUBT_MS) / 1000;
     for (LiveAttempt holder : stage.inView) {
       double seconds = secondsFor(holder.lease.task(), stage);
       double age = stage.secondsSince(holder.startedAtMs);
-      if (!holder.twinned() && holder.working() && seconds < LONGEST_SECONDS && age < seconds) {
-        double chance = 1000 * (seconds - age) / (double) timeToLossMs.applyAsLong(stage.stage);
-        // On average, a fault strikes halfway through what is left.
-        double lost = notice + (seconds - age) / 2;
-        double slack = Double.isFinite(stage.even) ? Math.max(0, stage.due() - seconds - age) : 0;
-        options.accept(
-            new Option(
-                Action.TWIN,
-                Reason.SHORT_TASK,
-                holder.lease.task(),
-                chance * Math.max(0, lost - slack) - storeSecondsFor(holder.lease.task()),
-                seconds - age,
-                () -> start(holder)));
+      if (holder.twinned() || !holder.working() || seconds >= LONGEST_SECONDS) {
+        continue;
+      }
+      if (age < seconds) {
+        options.accept(againstAFault(holder, stage, seconds, age));
+      } else if (age > OVERDUE * seconds
+          && 2 * stage.stage.finishedCount() >= stage.stage.taskCount()) {
+        options.accept(againstASlowWorker(holder, stage, seconds));
       }
     }
+  }
+
+  private Option againstAFault(LiveAttempt holder, Forecast stage, double seconds, double age) {
+    double notice =
+        (double) (context.settings.heartbeat().toMillis() + RemedyBudget.LEAST_DOUBT_MS) / 1000;
+    double chance = 1000 * (seconds - age) / (double) timeToLossMs.applyAsLong(stage.stage);
+    // On average, a fault strikes halfway through what is left.
+    double lost = notice + (seconds - age) / 2;
+    double slack = Double.isFinite(stage.even) ? Math.max(0, stage.due() - seconds - age) : 0;
+    return new Option(
+        Action.TWIN,
+        Reason.SHORT_TASK,
+        holder.lease.task(),
+        chance * Math.max(0, lost - slack) - storeSecondsFor(holder.lease.task()),
+        seconds - age,
+        () -> start(holder));
+  }
+
+  /**
+   * A short task is over before heartbeats could show its pace, so only its age says that it is
+   * slow. The others have finished with the store, and have left warm workers.
+   */
+  private Option againstASlowWorker(LiveAttempt holder, Forecast stage, double seconds) {
+    boolean awaited = stage.job.neededAt(stage.stage) < seconds;
+    return new Option(
+        Action.TWIN,
+        Reason.OUTLASTS_ITS_PEERS,
+        holder.lease.task(),
+        awaited ? SPARED_PART * seconds / stage.stage.taskCount() : 0,
+        seconds,
+        () -> start(holder));
   }
 
   /** What a twin's use of the store delays the others. A payload lists the planned reads. */

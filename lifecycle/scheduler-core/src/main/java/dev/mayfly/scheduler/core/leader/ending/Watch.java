@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.HashSet;
@@ -8,6 +9,10 @@ import java.util.Set;
 /** All that this leader has learnt of one stage. */
 final class Watch {
   final Stage stage;
+
+  /** The slots that it could fill when it began. */
+  final int width;
+
   final Roster roster;
   final StagePace pace;
   final RemedyBudget bets;
@@ -23,9 +28,13 @@ final class Watch {
 
   long reviewedAtMs;
 
+  /** When an event last had it forecast between two reviews. */
+  long promptedAtMs = LeaderContext.NEVER;
+
   Watch(Stage stage, int slots, Lapses lapses) {
     this.stage = stage;
     this.lapses = lapses;
+    width = slots;
     roster = new Roster(stage);
     pace = new StagePace(slots);
     bets = new RemedyBudget(slots);

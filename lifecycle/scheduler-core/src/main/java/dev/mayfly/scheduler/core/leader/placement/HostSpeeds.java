@@ -23,6 +23,9 @@ public final class HostSpeeds {
   /** A task that stood still says no more of its host than one that was this slow. */
   private static final double MOST = 4;
 
+  /** What is usual is taken from about so many measures for each host. */
+  private static final int USUAL_OF_EACH_HOST = 20;
+
   /** The sum of the logarithms of a host's measures, and their number, both faded until a time. */
   private record Measures(double sum, double count, long atMs) {
     Measures at(long nowMs) {
@@ -41,12 +44,16 @@ public final class HostSpeeds {
   /** The one that was measured longest ago is first. */
   private final SequencedMap<String, Measures> hosts = new LinkedHashMap<>();
 
-  /** Of all hosts. Uneven tasks raise every host's measures, and that makes none of them slow. */
-  private Measures all;
+  /**
+   * The mean logarithm of the latest measures. Uneven tasks raise every host's, and that makes none
+   * of them slow. It fades by count, since only slow hosts are left to measure at a stage's end.
+   */
+  private double usual;
+
+  private long inUsual;
 
   HostSpeeds(LeaderContext context) {
     this.context = context;
-    all = new Measures(0, 0, context.nowMs());
   }
 
   /** One of its attempts has taken so many times as long as is usual for the same work. */
@@ -54,7 +61,8 @@ public final class HostSpeeds {
     long nowMs = context.nowMs();
     double added = Math.log(Math.clamp(slowness, 1 / MOST, MOST));
     hosts.putLast(host, hosts.getOrDefault(host, new Measures(0, 0, nowMs)).with(added, nowMs));
-    all = all.with(added, nowMs);
+    inUsual = Math.min(inUsual + 1, (long) USUAL_OF_EACH_HOST * hosts.size());
+    usual += (added - usual) / (double) inUsual;
     while (context.since(hosts.firstEntry().getValue().atMs()) > FORGOTTEN_MS) {
       hosts.pollFirstEntry();
     }
@@ -62,17 +70,16 @@ public final class HostSpeeds {
 
   /** Whether any host may be quicker than another. */
   boolean differ() {
-    return hosts.size() > 1 && context.since(all.atMs()) <= FORGOTTEN_MS;
+    return hosts.size() > 1 && context.since(hosts.lastEntry().getValue().atMs()) <= FORGOTTEN_MS;
   }
 
   /** How many times as long as usual a task would take there. It is 1 where nothing is known. */
   public double slowness(String host) {
     Measures known = hosts.get(host);
-    if (known == null || context.since(known.atMs()) > FORGOTTEN_MS) {
+    if (known == null || hosts.size() == 1 || context.since(known.atMs()) > FORGOTTEN_MS) {
       return 1;
     }
     Measures now = known.at(context.nowMs());
-    double usual = all.sum() / all.count();
     return Math.exp((now.sum() - usual * now.count()) / (now.count() + PRIOR));
   }
 }

@@ -380,11 +380,10 @@ public final class Placement {
    * Returns the idle executors that nothing needs, beyond those to be kept in reserve. One whose
    * last commit is not yet durable stays: it may have to repeat it to the next leader.
    */
-  public List<Executor> surplus(int reserve, int wantedSoon, int planned) {
+  public List<Executor> surplus(int reserve) {
     List.copyOf(parked).forEach(this::update);
     return Stream.concat(
-            new Surplus(context, idle, speeds, committers)
-                .of(reserve + standby, wantedSoon, planned),
+            new Surplus(context, idle, speeds, committers).of(reserve + standby),
             queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
         .filter(executor -> !executor.engaged())
         .toList();

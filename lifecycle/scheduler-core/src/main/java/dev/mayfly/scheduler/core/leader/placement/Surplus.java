@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /** Chooses the idle executors to let go, since they are billed. */
 record Surplus(
     LeaderContext context, IdleExecutors idle, HostSpeeds speeds, Committers committers) {
-  /** A worker waits this many idle timeouts for a stage that has been planned from measures. */
+  /** A worker waits this many idle timeouts for a stage that is sure to use it. */
   private static final int TIMEOUTS_FOR_A_PLANNED_STAGE = 15;
 
   /** A worker waits this many idle timeouts for its job's next stage. */
@@ -18,17 +18,20 @@ record Surplus(
   private static final double TIMEOUTS_IF_UNWANTED = 0.2;
 
   /**
-   * Those that have been idle for too long, leaving at least {@code reserve}. Those that are {@code
-   * wantedSoon} may idle for longer, since a new worker would start late and run slowly, and longer
-   * still those for which tasks are {@code planned}. Workers on slow hosts finish last, so they
-   * would be the ones to stay if they did not go first.
+   * Those that have been idle for too long, leaving at least {@code reserve}. Those that later
+   * stages want may idle for longer, since a new worker would start late and run slowly. Workers on
+   * slow hosts finish last, so they would be the ones to stay if they did not go first.
    */
-  Stream<Executor> of(int reserve, int wantedSoon, int planned) {
+  Stream<Executor> of(int reserve) {
+    if (idle.size() <= reserve) {
+      return Stream.empty();
+    }
+    Prospects wanted = Prospects.of(context.state.activeJobs());
     long overdue =
         Math.max(
-            Math.min(idleFor(TIMEOUTS_BETWEEN_STAGES).count(), idle.size() - planned),
+            Math.min(idleFor(TIMEOUTS_BETWEEN_STAGES).count(), idle.size() - wanted.sure()),
             idleFor(TIMEOUTS_FOR_A_PLANNED_STAGE).count());
-    long spare = Math.min(idle.size() - reserve, Math.max(overdue, idle.size() - wantedSoon));
+    long spare = Math.min(idle.size() - reserve, Math.max(overdue, idle.size() - wanted.soon()));
     if (spare <= 0) {
       return Stream.empty();
     }
@@ -36,7 +39,7 @@ record Surplus(
     Stream<Executor> slow =
         idleFor(TIMEOUTS_IF_UNWANTED)
             .filter(each -> speeds.slowness(each.host()) >= HostSpeeds.SLOW);
-    return Stream.concat(slow, idleFor(1))
+    return Stream.concat(slow, idleFor(wanted.narrowing() ? TIMEOUTS_IF_UNWANTED : 1))
         .distinct()
         .filter(executor -> !awaited.contains(executor))
         .limit(spare);
