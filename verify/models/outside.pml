@@ -8,14 +8,13 @@
 #define B(n) (1<<(n))
 #define HAS(set,n) (((set)>>(n))&1)
 byte listed,current,last,property,number[IDS+1],parent[IDS+1],others;      /* the table */
-byte requests,sent,applied,loads,swept;
-typedef Log { byte open,known; bool spent }                               /* the ledger, and the key */
+byte requests,sent,applied,loads,deleting,swept;
+typedef Log { byte open,known; bool spent,ended }                         /* the ledger, the key and the job */
 Log log,backup; bool wentBack;
 byte base,baseNumber,baseKnown; bool hasBase;                             /* for the commit stage */
 byte foundApplied,foundDead,everDead;                                     /* the reports that are on their way */
-byte watched;                                                             /* the files of this leader's own attempts */
 byte i; bool taken;
-inline copy(to,from){ to.open=from.open; to.known=from.known; to.spent=from.spent }
+inline copy(to,from){ to.open=from.open; to.known=from.known; to.spent=from.spent; to.ended=from.ended }
 inline forget(){ hasBase=false; base=0; baseNumber=0; baseKnown=0 }
 inline add(){ others++; number[REQUESTS+others]=last+1; parent[REQUESTS+others]=current; last++;
  current=REQUESTS+others; listed=listed|B(current) }
@@ -49,12 +48,16 @@ inline add(){ others++; number[REQUESTS+others]=last+1; parent[REQUESTS+others]=
 #else
 #define IS_KNOWN (property==0 || property==log.known)
 #endif
+/* A request's files are those of its job's checkpoints, and the design deletes none of those. */
 #ifdef SWEEPS_BY_THE_LOG
 #define MAY_SWEEP(r) (r<=requests && r!=log.open && r!=log.known && !HAS(everDead,r))
+#elif defined(SWEEPS_UNSENT)
+#define MAY_SWEEP(r) (r==requests+1 && log.ended)
 #else
-#define MAY_SWEEP(r) (HAS(watched,r) && r>requests && log.spent)
+#define MAY_SWEEP(r) false
 #endif
-#define SWEEPS(r) :: d_step{ MAY_SWEEP(r) -> swept=swept|B(r); assert(!HAS(applied,r)) }
+#define SWEEPS(r) :: d_step{ MAY_SWEEP(r) -> deleting=deleting|B(r) } \
+  :: d_step{ HAS(deleting,r) -> swept=swept|B(r); assert(!HAS(applied,r)) }
 active proctype m(){
  do
  :: d_step{ others<OTHERS -> add() }   /* another engine's, or an empty one of ours */
@@ -63,8 +66,8 @@ active proctype m(){
  :: d_step{ current=0 }                /* the table is replaced, and keeps its UUID */
  :: d_step{ !wentBack -> property=0; wentBack=true }   /* a restore is safe only while nobody removes it */
  :: d_step{ !log.open && !log.spent && HAS_PARENT && IS_KNOWN && requests<REQUESTS ->
-    hasBase=true; base=current; baseNumber=last+1; baseKnown=log.known; watched=watched|B(requests+1) }
- :: d_step{ hasBase && !log.open && !log.spent && baseKnown==log.known && !HAS(swept,requests+1) ->
+    hasBase=true; base=current; baseNumber=last+1; baseKnown=log.known }
+ :: d_step{ hasBase && !log.open && !log.spent && !log.ended && baseKnown==log.known && !HAS(swept,requests+1) ->
     requests++; parent[requests]=base; number[requests]=baseNumber; log.open=requests; forget() }
  :: d_step{ log.open -> sent=sent|B(log.open) }
  ARRIVES(1) ARRIVES(2) ARRIVES(3)
@@ -79,8 +82,9 @@ active proctype m(){
     log.spent=true; log.known=log.open; log.open=0 }
  :: d_step{ log.open && HAS(foundDead,log.open) -> assert(!HAS(applied,log.open));
     everDead=everDead|B(log.open); log.open=0 }
+ :: d_step{ !log.open -> log.ended=true }   /* the job is cancelled */
  SWEEPS(1) SWEEPS(2) SWEEPS(3)
  :: d_step{ !wentBack -> copy(backup,log) }
- :: d_step{ !wentBack -> wentBack=true; copy(log,backup); forget(); watched=0 }
+ :: d_step{ !wentBack -> wentBack=true; copy(log,backup); forget() }
  od
 }

@@ -87,6 +87,15 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
   }
 
   @Override
+  public long sentBytes() {
+    long sent = plain.sentBytes();
+    for (MinioStore other : others.values()) {
+      sent += other.sentBytes();
+    }
+    return sent;
+  }
+
+  @Override
   public SentReads sentReads() {
     SentReads reads = plain.sentReads();
     for (MinioStore other : others.values()) {

@@ -9,16 +9,20 @@ import dev.mayfly.proto.AttachmentSpec;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.OutsideSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.Errand;
 import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import dev.mayfly.scheduler.api.catalog.Head;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,13 @@ class AttachmentsTest {
     return rig.status(job).failure().message();
   }
 
+  private void load(Errand look) {
+    rig.handle(
+        new Event.Reported(
+            new ErrandReport(
+                look.id(), ErrandReport.Finding.LOADED, "", new Head("upload/metadata", 1, 0))));
+  }
+
   private Errand nextErrand() {
     rig.errands.clear();
     rig.request(Event.AskErrands::new);
@@ -90,6 +101,47 @@ class AttachmentsTest {
     assertThat(failureOf(insert(TABLE, "one", "s3://lake/b/t/"))).contains("none of the prefixes");
     assertThat(rig.status(insert(TABLE, "one", "s3://lake/a/t/")).waitingFor())
         .contains("the metadata of lake.s.t");
+  }
+
+  @Test
+  void aSlowCatalogDoesNotCostAJobItsTurn() {
+    grant(LAKE, Right.INSERT);
+    String first = insert(LAKE, "one", "s3://lake/a/t/");
+    String second = insert(LAKE, "one", "s3://lake/a/t/");
+    rig.passSeconds(10);
+
+    assertThat(nextErrand().id()).contains(first);
+    assertThat(rig.errands).hasSize(1);
+    assertThat(rig.status(second).waitingFor()).contains("its turn");
+  }
+
+  @Test
+  void onlyAFileThatNoCheckpointNamesIsSweptAndOnlyAfterTheLastZombie() {
+    grant(LAKE, Right.INSERT);
+    String job = insert(LAKE, "one", "s3://lake/a/t/");
+    load(nextErrand());
+    ScriptedWorker worker = tables.workerOf(job);
+    String folder = worker.grant.getTableFolder();
+    String own = folder + Layout.attemptFolder(worker.token(), worker.id);
+    List<String> staying =
+        List.of(
+            own + "saved", folder + Layout.attemptFolder(worker.token(), "ofAnotherHistory") + "0");
+    rig.objects.addAll(staying);
+    rig.objects.add(own + "unsaved");
+    Commit.Builder save = worker.prepare(Commit.Kind.PERIODIC, 0);
+    worker.send(
+        save.setCheckpoint(
+            save.getCheckpoint().toBuilder()
+                .addSegments(ObjectRef.newBuilder().setKey(own + "saved"))));
+    rig.request(number -> new Event.Cancel(number, ANA, job));
+
+    rig.passSeconds(5);
+    assertThat(rig.objects).contains(own + "unsaved");
+    rig.now = rig.now.plus(Duration.ofMinutes(12));
+    rig.passSeconds(5);
+    assertThat(rig.objects)
+        .filteredOn(key -> key.startsWith(folder))
+        .containsExactlyElementsOf(staying);
   }
 
   @Test
@@ -127,10 +179,7 @@ class AttachmentsTest {
     grant(LAKE, Right.INSERT);
     String job = insert(LAKE, "one", "s3://lake/a/t/");
     Errand look = nextErrand();
-    rig.handle(
-        new Event.Reported(
-            new ErrandReport(
-                look.id(), ErrandReport.Finding.LOADED, "", new Head("upload/metadata", 1, 0))));
+    load(look);
     ScriptedWorker worker = tables.workerOf(job);
     Commit.Builder result = worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd());
     StagedTable.Builder table =

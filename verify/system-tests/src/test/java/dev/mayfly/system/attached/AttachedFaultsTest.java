@@ -277,10 +277,10 @@ class AttachedFaultsTest {
   }
 
   @Test
-  void aDenialIsFoundBeforeTheSealAndItsFilesAreSwept() throws Exception {
+  void aDenialIsFoundBeforeTheSeal() throws Exception {
     String table = lake.create("denied");
     Set<Kind> posted = ConcurrentHashMap.newKeySet();
-    var written = new AtomicBoolean();
+
     lake.proxy.follow(
         table,
         call -> {
@@ -288,14 +288,13 @@ class AttachedFaultsTest {
             return call.forward();
           }
           posted.add(call.kind());
-          written.compareAndSet(false, !lake.mayflysFiles(table).isEmpty());
+
           return Answer.error(403);
         });
 
     assertThatThrownBy(() -> lake.load(table, 1)).hasMessageContaining("403");
     assertThat(posted).containsExactly(Kind.PROBE);
-    assertThat(written).isTrue();
-    Eventually.until("the files are swept", () -> lake.mayflysFiles(table).isEmpty());
+    lake.assertRows(table, "0");
   }
 
   @Test

@@ -277,6 +277,7 @@ public final class Leader {
   public void applied(LogRecord record, Verdict verdict, List<Change> changes, Instant now) {
     context.setWallClock(now);
     if (record.hasCommit()) {
+      outside.logged(record.getCommit().getCommit());
       attempts.commitDecided(record.getCommit(), verdict);
     }
 
@@ -358,10 +359,7 @@ public final class Leader {
         publisher.advance(job);
       }
       case Change.StagedAgain(Job job) -> stages.reopen(job, List.of(job.stages().getLast()));
-      case Change.Sealed(Job job) -> {
-        outside.sealed(job);
-        publisher.advance(job);
-      }
+      case Change.Sealed(Job job) -> publisher.advance(job);
       case Change.JobEnded(Job job) -> {
         stages.reopen(job, job.stages());
         queue.close(job);
@@ -371,7 +369,6 @@ public final class Leader {
         publisher.jobEnded(job);
         transactions.jobEnded(job);
         janitor.jobEnded(job);
-        outside.sweep(job);
         FailedSends.of(context.state, job)
             .ifPresent(send -> chores.runForAll(new Effect.Put(send.key(), send.bytes()), _ -> {}));
         context.emit(new Effect.JobEnded(job.id()));

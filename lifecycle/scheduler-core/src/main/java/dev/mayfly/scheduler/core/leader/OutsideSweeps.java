@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
@@ -16,12 +17,13 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Deletes what jobs have left among the files of other catalogs' tables, unless a request names it.
+ * Deletes what lost attempts have left among the files of other catalogs' tables.
  *
- * <p>The log can't show that none does. It may have been restored together with the bucket, from a
- * time when the job was running, and the other catalog would still have what the job went on to
- * commit. So a leader sweeps only the attempts that it has granted, since it has seen every seal
- * after that. The rest is left to the table's owner, as any engine's failed writes are.
+ * <p>The log and the bucket may be restored together while that catalog stays as it is. A job that
+ * has ended in one history then runs in another, and either may commit the files of its
+ * checkpoints. So a leader deletes only a file that no history can name: it has granted the
+ * attempt, seen no checkpoint with the file, and waited until no worker can send one. The rest is
+ * left to the table's owner, as any engine's failed writes are.
  */
 final class OutsideSweeps {
   /** The store may not let the cluster delete there at all. */
@@ -57,23 +59,22 @@ final class OutsideSweeps {
             });
   }
 
-  /** Call as the seal is applied. Its files stay even if the request turns out never to apply. */
-  void sealed(Job job) {
-    Watched watched = byFounder.get(Layout.founderOf(job.id()));
+  /** Call for every checkpoint in the log, whether or not it has counted. */
+  void logged(Commit commit) {
+    Watched watched = byFounder.get(Layout.founderOf(commit.getLease().getJob()));
     if (watched != null) {
-      job.toPublish().stream().map(ObjectRef::getKey).forEach(watched.named()::add);
+      commit.getCheckpoint().getSegmentsList().stream()
+          .map(ObjectRef::getKey)
+          .filter(key -> !key.startsWith(Layout.ROOT))
+          .forEach(watched.named()::add);
     }
   }
 
-  /** Call when the job has ended, and again when its last possible zombie has. */
+  /** Call once the job is swept, and so its last possible zombie has ended. */
   void sweep(Job job) {
-    String founder = Layout.founderOf(job.id());
-    Watched watched = byFounder.get(founder);
-    if (watched == null || !job.ownsFolder() || job.resumableWork().isPresent()) {
+    Watched watched = job.ownsFolder() ? byFounder.remove(Layout.founderOf(job.id())) : null;
+    if (watched == null) {
       return;
-    }
-    if (job.swept()) {
-      byFounder.remove(founder);
     }
     long beganAtMs = context.nowMs();
     BooleanSupplier wanted = () -> context.since(beganAtMs) < PATIENCE_MS;
@@ -89,9 +90,7 @@ final class OutsideSweeps {
               chores.run(job, new Effect.Delete(dead), wanted, _ -> {});
             }
           });
-      if (job.swept()) {
-        chores.run(job, new Effect.AbortUploads(folder, _ -> true), wanted, _ -> {});
-      }
+      chores.run(job, new Effect.AbortUploads(folder, _ -> true), wanted, _ -> {});
     }
   }
 

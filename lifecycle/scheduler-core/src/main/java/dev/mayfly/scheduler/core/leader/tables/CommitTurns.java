@@ -60,6 +60,11 @@ final class CommitTurns {
       return job.stages().getLast().tasks().getFirst();
     }
 
+    /** The others would wait just as long for another catalog. */
+    boolean awaitsAWorker() {
+      return task().runnable() && (job.outsideTable().isEmpty() || job.hasOutsideBase());
+    }
+
     boolean needsWorker() {
       return task().runnable() || job.staged().hasOffer();
     }
@@ -98,7 +103,7 @@ final class CommitTurns {
       long grants = place.job.tally(Tally.GRANTS);
       boolean holdsTurn = !place.isPassedOver() && Collections.disjoint(taken, place.tables);
       boolean stuck = place.job.readyToSeal() && awaitsItsKey.test(place.job);
-      boolean waits = holdsTurn && place.grants == grants && (stuck || place.task().runnable());
+      boolean waits = holdsTurn && place.grants == grants && (stuck || place.awaitsAWorker());
       place.waitedMs = waits ? place.waitedMs + nowMs - reviewedAtMs : 0;
       place.grants = grants;
       if (!place.isPassedOver()) {

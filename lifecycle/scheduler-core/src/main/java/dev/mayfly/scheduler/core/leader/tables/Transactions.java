@@ -341,6 +341,11 @@ public final class Transactions {
     if (!admits(job) || !stage.commits()) {
       return admits(job);
     }
+    if (job.outsideTable().isPresent() && !holds.maySeal(job)) {
+      // What a gateway finds may fail the job, which a repeat must not report.
+      turns.leave(job).forEach(proceed);
+      return false;
+    }
     if (turns.join(job).isPresent() && !Groups.appends(job)) {
       return false;
     }
@@ -348,8 +353,7 @@ public final class Transactions {
     if (doomed && !holds.isInDoubt(job) && !rejectIfOutdated(job)) {
       awaitingRival.add(job);
     }
-    // What a gateway finds may fail the job, which a repeat must not report.
-    return !doomed && (job.outsideTable().isEmpty() || (holds.maySeal(job) && isReadyOutside(job)));
+    return !doomed && isReadyOutside(job);
   }
 
   private boolean isReadyOutside(Job job) {
