@@ -12,6 +12,7 @@ import argparse
 import json
 import os
 import shutil
+import statistics
 import subprocess
 import tempfile
 import time
@@ -106,6 +107,13 @@ class Rig:
         query = f"SELECT sum(total_compressed_size) FROM {chunks} WHERE path_in_schema LIKE ?"
         return int(self.duck.execute(query, [column]).fetchall()[0][0])
 
+    def check(self, case: str, same: str) -> None:
+        """Requires t to have the rows of one of DuckDB's tables."""
+        expected = [str(v) for v in self.duck.execute(DIGEST.format(same)).fetchall()[0]]
+        got = self.sql(DIGEST.format("t")).splitlines()[-1].replace(",", " ").split()
+        if got != expected:
+            raise RuntimeError(f"{case} gave {got}, and DuckDB {expected}")
+
     def judge(self, case: str, statement: str, same: str, link_bytes: int) -> None:
         """Times a statement that leaves t with the rows of a query of DuckDB's."""
         status = self.timed(statement)
@@ -115,10 +123,7 @@ class Rig:
         self.duck.execute(f"COPY ({same}) TO '{want}' (COMPRESSION zstd)")
         limit = max(link_bytes / LINK_BYTES, time.process_time() - began) / self.workers
         self.duck.execute("RESET threads")
-        expected = [str(v) for v in self.duck.execute(DIGEST.format(f"'{want}'")).fetchall()[0]]
-        got = self.sql(DIGEST.format("t")).splitlines()[-1].replace(",", " ").split()
-        if got != expected:
-            raise RuntimeError(f"{case} gave {got}, and DuckDB {expected}")
+        self.check(case, f"'{want}'")
         written = sum(stage["bytes"] for stage in status["stages"]) / 1e6
         self.figures.append(
             f"{case}: {status['seconds']:.2f} s, {status['seconds'] / limit:.1f} times the"
@@ -166,6 +171,38 @@ def scan(rig: Rig, name: str) -> None:
             rig.figures.append(f"  {query[7:19]}: {status['seconds']:.2f} s, {read:.1f} MB read")
 
 
+def churn(rig: Rig, name: str) -> None:
+    """A scan after 100 small merges with upkeep, against the same scan before them."""
+
+    def median_scan(label: str) -> float:
+        runs = [rig.timed(DIGEST.format("t"), "--output", f"{label}{n}") for n in range(6)]
+        return float(statistics.median(run["seconds"] for run in runs[1:]))
+
+    rig.table(ON_READ, "auto_optimize = true")
+    clean = median_scan("clean")
+    rounds = rig.duck.execute("SELECT count(*) // 900 FROM clicks").fetchall()[0][0]
+    rig.put(
+        "rounds",
+        [
+            f"""SELECT event_id, day, bytes + 1 AS bytes, event_id % {rounds} AS k FROM clicks
+            WHERE k < 100 UNION ALL SELECT -1 - i, 20820, 5, i % 100 FROM range(10000) r(i)"""
+        ],
+    )
+    # A gateway would send the second statement.
+    steps = [
+        f"{MERGE.format(f'(SELECT * FROM rounds WHERE k = {k})')}; ALTER TABLE t EXECUTE upkeep"
+        for k in range(100)
+    ]
+    for first in range(0, len(steps), 10):
+        rig.sql(";\n".join(steps[first : first + 10]))
+    rig.check(name, f"({MERGED.format('rounds')})")
+    changed = median_scan("changed")
+    files = rig.sql('SELECT count(*) AS n FROM "t$files"').split()[-1]
+    rig.figures.append(
+        f"{name}: {changed:.2f} s, {changed / clean:.2f} times the clean table's, in {files} files"
+    )
+
+
 CASES = {
     "scan": scan,
     "merge": merging("many"),
@@ -174,6 +211,7 @@ CASES = {
     "small-merge": merging("few"),
     "merge-on-read": merging("many", ON_READ),
     "small-merge-on-read": merging("few", ON_READ),
+    "churn": churn,
 }
 
 
