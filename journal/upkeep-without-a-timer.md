@@ -23,6 +23,11 @@ a table that was replaced meanwhile would have lost its history. The commit stag
 The leader offers no table that has such a job, and gives all gateways the same submit key. A gateway looks at a changed table every 5 s, unless that would take over a tenth of a planner's time,
 and at a quiet one after pauses that double up to an hour.
 
+## Whose jobs they are
+
+They first ran as the entry's owner. A tester, which was a model, showed two faults of that within ten minutes. A table that a role owned never had its upkeep, and a schema's owner
+could give a table to any user, who then paid for it. The log now notes the last user to have given the table a head as its owner, and the statement's own rights stop that user's jobs once they own it no more.
+
 ## What is due
 
 I first meant to run the two statements with their defaults. Both would have been wrong.

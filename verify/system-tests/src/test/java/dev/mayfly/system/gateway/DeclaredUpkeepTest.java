@@ -28,7 +28,7 @@ class DeclaredUpkeepTest {
     ana = Analyst.untrusted(cluster, "ana");
     bob = Analyst.untrusted(cluster, "bob");
     new Analyst(cluster, "admin", cluster.nodes().profile().token())
-        .run("CREATE SCHEMA web AUTHORIZATION ana");
+        .run("CREATE SCHEMA web AUTHORIZATION ana", "CREATE ROLE finance");
   }
 
   @AfterAll
@@ -55,6 +55,7 @@ class DeclaredUpkeepTest {
     ana.run(
         "CREATE TABLE web.plain (n INT)",
         "CREATE TABLE web.joined WITH (auto_optimize = true) AS SELECT 0 AS n WHERE false",
+        "ALTER TABLE web.joined SET AUTHORIZATION bob",
         "CREATE TABLE web.expired (n INT)");
     for (String table : tables) {
       ana.run("GRANT INSERT ON web.%s TO bob".formatted(table));
@@ -63,7 +64,10 @@ class DeclaredUpkeepTest {
       }
     }
     bob.isDenied("ALTER TABLE web.expired SET PROPERTIES snapshot_retention = '1s'");
-    ana.run("ALTER TABLE web.expired SET PROPERTIES snapshot_retention = '1s'");
+    // She still owns both through the schema, and it is she who asks.
+    ana.run(
+        "ALTER TABLE web.expired SET AUTHORIZATION ROLE finance",
+        "ALTER TABLE web.expired SET PROPERTIES snapshot_retention = '1s'");
 
     awaitAtMost(3, "joined", "files");
     awaitAtMost(1, "expired", "snapshots");

@@ -3,7 +3,6 @@ package dev.mayfly.scheduler.server.http;
 import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.proto.CatalogRecord;
-import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -18,7 +17,6 @@ import java.util.Set;
 
 /** Offers gateways the tables that declare upkeep, and have no such job just now. Thread-safe. */
 record TendedTables(Driver driver, Users users) {
-  private static final String HEAD = ".upkeep.metadata.json";
   private static final String KEY = "upkeep/";
 
   /** After a job has failed or been cancelled, as at its owner's cap. */
@@ -32,7 +30,10 @@ record TendedTables(Driver driver, Users users) {
     return Call.await(driver.query(core -> unattended(core.state(), nowMs))).stream()
         .flatMap(
             table ->
-                users.proxyFor(table.getOwner()).map(token -> offer(table, token, nowMs)).stream())
+                users
+                    .proxyFor(table.getTendedBy())
+                    .map(token -> offer(table, token, nowMs))
+                    .stream())
         .toList();
   }
 
@@ -48,8 +49,7 @@ record TendedTables(Driver driver, Users users) {
   private static List<CatalogRecord> unattended(State state, long nowMs) {
     List<CatalogRecord> tended =
         state.catalog().served().all().stream()
-            .filter(entry -> entry.getKind() == WriteSpec.Kind.TABLE)
-            .filter(table -> table.getHead().getKey().endsWith(HEAD))
+            .filter(entry -> !entry.getTendedBy().isEmpty())
             .toList();
     if (tended.isEmpty()) {
       return tended;
@@ -60,7 +60,7 @@ record TendedTables(Driver driver, Users users) {
             .map(job -> job.analyst() + " " + job.submitKey().split("/", 3)[1])
             .collect(toSet());
     return tended.stream()
-        .filter(table -> !held.contains(table.getOwner() + " " + table.getId()))
+        .filter(table -> !held.contains(table.getTendedBy() + " " + table.getId()))
         .toList();
   }
 

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  */
 public final class Draft {
   private static final int MOST_GRANTS = 10_000;
+  private static final String DECLARES_UPKEEP = ".upkeep.metadata.json";
 
   private final Entries base;
   private final Proposal proposal;
@@ -355,6 +356,12 @@ public final class Draft {
       added.setPrevious(earlier.getHeadFrom());
     }
     entry.setHeadFrom(summary.getId());
+    if (!entry.getHead().getKey().endsWith(DECLARES_UPKEEP)) {
+      entry.clearTendedBy();
+    } else if (write.getPrivilegesCount() == 0) {
+      // Not its owner, which may be a role, or a user who never asked for it or its cost.
+      entry.setTendedBy(proposal.analyst());
+    }
     if (entry.getKind() == Kind.MATERIALIZED_VIEW && refreshes(write)) {
       RowSources.renew(entry, proposal.transaction().getReadsList(), base, seal);
     }
