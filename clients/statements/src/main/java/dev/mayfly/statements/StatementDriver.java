@@ -5,9 +5,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.submit.Recipe;
-import dev.mayfly.scheduler.api.Closing;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.StatementStatus;
 import java.io.IOException;
@@ -53,7 +51,8 @@ public record StatementDriver(MayflyClient client, Follower follower) {
     return tries().finish(first, due -> planner == null ? keptPlanner(due) : planner);
   }
 
-  private Tries tries() {
+  /** The steps that it shares with the gateway, whose clients poll. */
+  public Tries tries() {
     return new Tries(client, follower);
   }
 
@@ -93,14 +92,9 @@ public record StatementDriver(MayflyClient client, Follower follower) {
   }
 
   /**
-   * Makes the try that is due. If this fails, call {@link #end} before reporting that, since
-   * another client may be making the same try.
+   * Makes the try that is due in a gateway, from what the log has kept. It returns false if that is
+   * not enough.
    */
-  public void start(StatementStatus due, TryPlanner planner) throws IOException {
-    tries().start(due, planner);
-  }
-
-  /** The same in a gateway, from what the log has kept. It returns false if that is not enough. */
   public boolean startKept(StatementStatus due, boolean trusted) throws IOException {
     Recipe recipe = Recipes.of(client, due.job().id()).orElse(null);
     Optional<TryPlanner> planner =
@@ -111,16 +105,9 @@ public record StatementDriver(MayflyClient client, Follower follower) {
       boolean isLate =
           isOfAPoller(due)
               || System.currentTimeMillis() - due.job().endedAt() > SENDERS_TURN.toMillis();
-      start(due, isLate ? asRetry(planner.get()) : planner.get());
+      tries().start(due, isLate ? asRetry(planner.get()) : planner.get());
     }
     return planner.isPresent();
-  }
-
-  /**
-   * Ends a statement instead of making the try that is due, unless another client has been first.
-   */
-  public static void end(SchedulerApi api, StatementStatus due, Closing why) throws IOException {
-    Tries.end(api, due, why);
   }
 
   private boolean isMadeByItsSender(StatementStatus due) throws IOException {

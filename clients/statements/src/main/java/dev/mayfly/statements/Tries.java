@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * try that starts no job closes that key. So an outcome that is reported is in the log, and is
  * final.
  */
-record Tries(MayflyClient client, Follower follower) {
+public record Tries(MayflyClient client, Follower follower) {
   /** Finds what makes a try that is due. */
   @FunctionalInterface
   interface Planners {
@@ -107,7 +107,7 @@ record Tries(MayflyClient client, Follower follower) {
    * Makes the try that is due. If this fails, call {@link #end} before reporting that, since
    * another client may be making the same try.
    */
-  void start(StatementStatus due, TryPlanner planner) throws IOException {
+  public void start(StatementStatus due, TryPlanner planner) throws IOException {
     Closing closing = due.closing() == null ? submit(due, planner) : due.closing();
     if (closing != null) {
       end(client.api(), due, closing);
@@ -170,7 +170,7 @@ record Tries(MayflyClient client, Follower follower) {
   /**
    * Ends a statement instead of making the try that is due, unless another client has been first.
    */
-  static void end(SchedulerApi api, StatementStatus due, Closing why) throws IOException {
+  public static void end(SchedulerApi api, StatementStatus due, Closing why) throws IOException {
     String key = Objects.requireNonNull(due.next()).key();
     var _ = api.catalog().close(new CloseRequest(key, due.job().endedAt(), why));
   }

@@ -22,7 +22,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
-import dev.mayfly.statements.StatementDriver;
+import dev.mayfly.statements.Tries;
 import dev.mayfly.statements.plan.PlanText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -166,7 +166,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     } else {
       StatementStatus due = user.api().catalog().statement(cursor.after());
       if (due.next() != null) {
-        StatementDriver.end(user.api(), due, refused);
+        Tries.end(user.api(), due, refused);
       }
       result =
           new CloseRequest.Result(

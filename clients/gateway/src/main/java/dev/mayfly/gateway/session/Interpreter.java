@@ -102,7 +102,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     if (request.after() != null) {
       StatementStatus due = client.api().catalog().statement(request.after());
       if (due.next() != null) {
-        new StatementDriver(client).start(due, prepared.planner(output));
+        new StatementDriver(client).tries().start(due, prepared.planner(output));
       }
       return new PlanAnswer.Started(request.after(), typeOf(prepared), false);
     }

@@ -18,6 +18,7 @@ import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.Statements;
+import dev.mayfly.statements.Tries;
 import java.io.IOException;
 
 /** What a planner does with each kind of task. */
@@ -70,7 +71,7 @@ public final class PlannerTasks {
     // A failure that is this gateway's own leaves the try to others.
     if (answer instanceof PlanAnswer.Failed(StatementError error)
         && error.name() != ErrorName.GENERIC_INTERNAL_ERROR) {
-      StatementDriver.end(client.api(), due, error.asClosing());
+      Tries.end(client.api(), due, error.asClosing());
       return new PlanAnswer.Started(task.after(), null, false);
     }
     return answer;

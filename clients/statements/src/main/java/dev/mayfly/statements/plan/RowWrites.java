@@ -39,11 +39,13 @@ final class RowWrites {
   private final Binder binder;
   private final CatalogReader catalog;
   private final SqlSettings settings;
+  private final List<Privilege> needed;
 
   /** A statement's table, and the ways to compute its query. */
   private record Bound(CatalogEntry entry, Table table, NewRows rows, Stream<Plan> ways) {}
 
-  RowWrites(Binder binder, CatalogReader catalog, SqlSettings settings) {
+  RowWrites(Binder binder, CatalogReader catalog, SqlSettings settings, List<Privilege> needed) {
+    this.needed = needed;
     this.binder = binder;
     this.catalog = catalog;
     this.settings = settings;
@@ -63,8 +65,7 @@ final class RowWrites {
       case Statement.Truncate _ -> draft(new Statement.Delete(target, target.name().table(), null));
       case Statement.Delete delete -> {
         Bound bound = bind(target, ChangeQueries.of(delete));
-        yield write(
-            bound, TableWrite.delete(bound.table()), rows -> rows, Stream.of(Privilege.DELETE));
+        yield write(bound, TableWrite.delete(bound.table()), rows -> rows);
       }
       case Statement.Update update ->
           merge(
@@ -94,10 +95,9 @@ final class RowWrites {
         .map(Iterator::next);
   }
 
-  private Draft write(
-      Bound bound, TableWrite how, UnaryOperator<Plan> shape, Stream<Privilege> needed) {
+  private Draft write(Bound bound, TableWrite how, UnaryOperator<Plan> shape) {
     return Draft.writing(
-        catalog.commit(bound.entry(), needed.distinct().sorted().toList()),
+        catalog.commit(bound.entry(), needed),
         how,
         bound.ways().map(shape).map(StoredRoundings::refuse));
   }
@@ -133,13 +133,13 @@ final class RowWrites {
                     fixed,
                     insert.query().place());
     if (!insert.overwrites()) {
-      return write(bound, TableWrite.append(table), shape, Stream.of(Privilege.INSERT));
+      return write(bound, TableWrite.append(table), shape);
     }
     TableWrite how =
         named.isEmpty()
             ? TableWrite.overwritePartitions(table)
             : TableWrite.overwriteWhere(table, Exprs.and(named));
-    return write(bound, how, shape, Stream.of(Privilege.INSERT, Privilege.DELETE));
+    return write(bound, how, shape);
   }
 
   private Expr.Literal constant(QueryText value) {
@@ -170,12 +170,6 @@ final class RowWrites {
                     cases.stream().anyMatch(Statement.MergeCase::matched)
                         ? rows
                         : UnmatchedRows.only(rows),
-                    cases),
-        cases.stream()
-            .map(
-                each ->
-                    !each.matched()
-                        ? Privilege.INSERT
-                        : each.values().isEmpty() ? Privilege.DELETE : Privilege.UPDATE));
+                    cases));
   }
 }

@@ -285,7 +285,8 @@ public final class StatementPlanner {
       case Statement.Comment comment -> new Alterations(binder, catalog, sending).comment(comment);
       case Statement.AlterTable alter -> new Alterations(binder, catalog, sending).alter(alter);
       case Statement.RowChange rows ->
-          new RowWrites(binder, catalog, script.settings()).draft(rows);
+          new RowWrites(binder, catalog, script.settings(), NeededRights.toChange(rows))
+              .draft(rows);
     };
   }
 }
