@@ -15,7 +15,7 @@ Two testers, both models that had written none of the code, read it and ran real
 | No job ran with a P-521, Ed25519 or RSASSA-PSS key | [Fixed](a-crowd-at-the-door.md#what-boringssl-broke) |
 | A dropped early merge of a query whose answer was in the log left its rows in the bucket for good | Fixed |
 | A left join with a hot right key and one partition planned rounds until it failed | Fixed by joining it unshared. No tester has tried that |
-| A load fails if none of its new JSON files has an optional key | Open |
+| A load fails if none of its new JSON files has an optional key | Fixed later, for a source that an earlier load has read in the same way |
 
 All nine were in new code. Three came from a check that had always seen all of a table's files, and now sees only the new ones.
 

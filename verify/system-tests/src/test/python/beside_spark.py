@@ -73,6 +73,8 @@ def start_spark(url: str, jars: str, folder: str) -> SparkSession:
 
 def create(spark: SparkSession, name: str, layout: tuple[str, str], mode: str) -> None:
     modes = ", ".join(f"'write.{verb}.mode' = '{mode}'" for verb in ("delete", "update", "merge"))
+    if not layout[0]:
+        modes += ", 'write.manifest.compression-codec' = 'snappy'"
     spark.sql(f"CREATE TABLE {name} ({COLUMNS}) {layout[0]} TBLPROPERTIES ({modes})")
     spark.sql(f"ALTER TABLE {name} WRITE ORDERED BY {layout[1]}")
 

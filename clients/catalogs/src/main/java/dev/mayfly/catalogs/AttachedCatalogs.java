@@ -3,6 +3,9 @@ package dev.mayfly.catalogs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.WholeObjects;
 import dev.mayfly.scheduler.api.catalog.Attachment;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
@@ -15,6 +18,7 @@ import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -42,6 +46,29 @@ public final class AttachedCatalogs {
     this.remote = remote;
     this.files = files;
     this.versions = versions;
+  }
+
+  /** The entries of some names, and then what stands for each attached table that can be opened. */
+  public static List<CatalogEntry> meaningsOf(List<EntryName> names, MayflyClient client)
+      throws IOException {
+    CatalogRequest request = CatalogRequest.named(names);
+    Entries log = client.api().catalog()::read;
+    List<CatalogEntry> listed = log.read(request).entries();
+    var objects = new WholeObjects(client);
+    var files = new OutsideFiles(objects::open, objects::sizeOf, objects::list, client.bucket());
+    var catalogs = new AttachedCatalogs(log, Remotes.of(client.api()), files, new HashMap<>());
+    List<CatalogEntry> all = new ArrayList<>(listed);
+    for (EntryName name : names) {
+      try {
+        if (name.catalog() != null && !name.name().isEmpty()) {
+          Optional.ofNullable(catalogs.open(name, listed, request))
+              .ifPresent(table -> all.add(table.standIn()));
+        }
+      } catch (BadInputException | UnavailableException unknown) {
+        // A retry then takes all of the table's rows for newer.
+      }
+    }
+    return all;
   }
 
   /** The same, with the versions that a transaction's earlier steps have read. */

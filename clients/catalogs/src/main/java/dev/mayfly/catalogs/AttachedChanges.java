@@ -162,6 +162,17 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
       AttachedTable table = catalogs.open(name, found.entries(), request);
       if (table == null) {
         return Optional.empty();
+      } else if (revokes) {
+        // Its grants under an earlier name would count again if it went back to that.
+        Attachment own = Attachment.ofTable(table.version().uuid());
+        return Optional.of(
+            catalogs.all().entries().stream()
+                .filter(
+                    each ->
+                        own.equals(each.attachment())
+                            && Objects.equals(name.catalog(), each.name().catalog()))
+                .map(change)
+                .toList());
       } else if (table.governor().equals(entry)) {
         return Optional.of(List.of(change.apply(table.governor())));
       }

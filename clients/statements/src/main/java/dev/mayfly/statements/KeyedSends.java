@@ -1,9 +1,9 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.catalogs.AttachedCatalogs;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -99,20 +99,13 @@ record KeyedSends(
   }
 
   private Map<String, String> found() throws IOException {
-    Map<String, String> notes =
-        targets.stream()
-            .collect(
-                Collectors.toMap(
-                    name -> SendNotes.FOUND + SendNotes.tagOf(name), _ -> SendNotes.asOf(0)));
-    // The log does not know what an attached catalog's names mean.
-    List<EntryName> own = targets.stream().filter(name -> name.catalog() == null).toList();
     try {
-      notes.putAll(
-          RetryGuard.notesOn(
-              own, client.api().catalog().read(CatalogRequest.named(own)).entries()));
-      return notes;
+      return RetryGuard.notesOn(targets, AttachedCatalogs.meaningsOf(targets, client));
     } catch (RefusedException hidden) {
-      return notes;
+      return targets.stream()
+          .collect(
+              Collectors.toMap(
+                  name -> SendNotes.FOUND + SendNotes.tagOf(name), _ -> SendNotes.asOf(0)));
     }
   }
 }

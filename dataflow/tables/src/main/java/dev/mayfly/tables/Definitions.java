@@ -38,6 +38,16 @@ public final class Definitions {
 
   private Definitions() {}
 
+  /** The columns of an Iceberg schema. */
+  public static List<TableColumn> columnsOf(List<NestedField> columns) {
+    return columns.stream()
+        .map(
+            each ->
+                new TableColumn(
+                    each.name(), IcebergTypes.toMayfly(each.type()), each.isRequired(), each.doc()))
+        .toList();
+  }
+
   static TableMetadata create(String name, TableDefinition definition, String bucket, int level) {
     return refusing("create", name, () -> created(definition, bucket, level));
   }

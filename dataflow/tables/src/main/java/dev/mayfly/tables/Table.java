@@ -171,10 +171,7 @@ public final class Table implements Snapshots {
         History.whole(metadata, storage).snapshots().stream()
             .filter(snapshot -> snapshot.timestampMillis() <= time.toEpochMilli())
             .mapToLong(
-                snapshot ->
-                    shared != null
-                        ? snapshot.sequenceNumber()
-                        : Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
+                snapshot -> Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
             .max()
             .orElse(0));
   }
@@ -241,7 +238,7 @@ public final class Table implements Snapshots {
   public TableDefinition definition() {
     FileLayout layout = layout();
     return new TableDefinition(
-        TableColumn.allOf(metadata.schema().columns()),
+        Definitions.columnsOf(metadata.schema().columns()),
         layout.partitioning().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         layout.order().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         metadata.properties().get(Definitions.COMMENT),

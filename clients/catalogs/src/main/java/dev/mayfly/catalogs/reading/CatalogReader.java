@@ -29,9 +29,9 @@ import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.TableName;
+import dev.mayfly.tables.Definitions;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.Table;
-import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.outside.OutsideFiles;
 import dev.mayfly.tables.outside.OutsideTable;
@@ -359,7 +359,7 @@ public final class CatalogReader implements CatalogSource {
       OutsideTable table = versionOf(entry);
       return new Description(
           nameOf(entry),
-          Description.Column.allOf(TableColumn.allOf(table.columns())),
+          Description.Column.allOf(Definitions.columnsOf(table.columns())),
           table.property("comment"),
           null);
     } else if (!entry.kind().hasRows()) {

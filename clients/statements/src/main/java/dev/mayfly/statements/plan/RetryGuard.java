@@ -152,6 +152,9 @@ public record RetryGuard(
                 origin.getOrDefault(SendNotes.FOUND + SendNotes.REST, SendNotes.asOf(0))));
     if (!noted.id().equals(SendNotes.AS_OF)) {
       return noted;
+    } else if (entry.kind() == EntryKind.ATTACHED_TABLE) {
+      // Another engine may have changed what the name means, and have left no time of that.
+      return new Found("", 0);
     }
     String place = origin.get(SendNotes.FOUND + SendNotes.PLACE);
     if (place != null
@@ -163,7 +166,7 @@ public record RetryGuard(
     Instant time = noted.version() == 0 ? sentAt : Instant.ofEpochMilli(noted.version());
     return new Found(
         entry.id(),
-        entry.kind().hasRows() || entry.kind() == EntryKind.ATTACHED_TABLE
+        entry.kind().hasRows()
             ? catalog.table(entry).versionAt(time).orElse(entry.version())
             : entry.version());
   }

@@ -3,11 +3,15 @@ package dev.mayfly.tables.metadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 
@@ -20,7 +24,15 @@ public final class Draft implements TableOperations {
   private TableMetadata current;
 
   public Draft(TableMetadata start, FileIO files) {
-    this.current = start;
+    // The library can write that codec only with a native one, and readers take any.
+    Set<String> snappy =
+        Stream.of(TableProperties.MANIFEST_COMPRESSION, TableProperties.AVRO_COMPRESSION)
+            .filter(name -> start.property(name, "").equalsIgnoreCase("snappy"))
+            .collect(Collectors.toSet());
+    this.current =
+        snappy.isEmpty()
+            ? start
+            : TableMetadata.buildFrom(start).removeProperties(snappy).discardChanges().build();
     this.files = files;
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.outside;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.AvroSnappy;
 import dev.mayfly.tables.scan.Bounds;
 import dev.mayfly.tables.scan.SharedStorage;
 import java.io.IOException;
@@ -31,6 +32,10 @@ public final class OutsideFiles implements SharedStorage {
   static final int MOST_BYTES = 256 << 20;
 
   private static final Pattern URL = Pattern.compile("(?s)s3[an]?://([A-Za-z0-9][\\w.-]+)/(.+)");
+
+  static {
+    AvroSnappy.register();
+  }
 
   /** Reads whole objects. Thread-safe. */
   @FunctionalInterface

@@ -1,5 +1,6 @@
 package dev.mayfly.tables.rest;
 
+import dev.mayfly.tables.metadata.AvroSnappy;
 import dev.mayfly.tables.metadata.Draft;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,10 @@ import org.apache.iceberg.io.OutputFile;
 public final class RequestFiles {
   /** In the summary of a snapshot that changes no row: why it was added. */
   public static final String WHY_EMPTY = "mayfly.empty";
+
+  static {
+    AvroSnappy.register();
+  }
 
   /** Whole objects, by the names that metadata gives them. */
   public interface Storage {

@@ -186,6 +186,23 @@ class AttachedReadsTest {
   }
 
   @Test
+  void aRevokeFollowsARenamedTable() throws Exception {
+    Analyst flo = Analyst.untrusted(cluster, "flo");
+    create("before", "1|a");
+    admin.run("GRANT SELECT ON lake.db.before TO flo");
+
+    server
+        .catalog()
+        .renameTable(TableIdentifier.of("db", "before"), TableIdentifier.of("db", "after"));
+    admin.run("REVOKE SELECT ON lake.db.after FROM flo");
+    server
+        .catalog()
+        .renameTable(TableIdentifier.of("db", "after"), TableIdentifier.of("db", "before"));
+
+    flo.isDenied("SELECT * FROM lake.db.before");
+  }
+
+  @Test
   void aViewLetsItsReaderInAlsoAfterItsTableGainsGrants() throws Exception {
     Analyst cy = Analyst.untrusted(cluster, "cy");
     create("viewed", "1|a", "2|b");

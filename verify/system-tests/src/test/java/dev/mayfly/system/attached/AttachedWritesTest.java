@@ -320,6 +320,30 @@ class AttachedWritesTest {
   }
 
   @Test
+  void aRetryOfASendThatFailedInPlanningUndoesNoRollBackAndNoOtherTable() throws Exception {
+    String overwrite = "INSERT OVERWRITE lake.db.%s SELECT n, 'a', 'ours' FROM arrives_late";
+    for (String name : List.of("rolled", "swapped", "rebuilt")) {
+      create(name, BY_PART, "copy-on-write");
+      other.append(name, "1|a|" + name);
+    }
+    long first = other.table("rolled").currentSnapshot().snapshotId();
+    other.delete("rolled", "id = 1");
+    for (String name : List.of("rolled", "swapped")) {
+      sql.withKey(name).assertRefused(overwrite.formatted(name), "does not exist");
+    }
+    other.table("rolled").manageSnapshots().rollbackTo(first).commit();
+    server.catalog().dropTable(TableIdentifier.of("db", "swapped"), false);
+    server
+        .catalog()
+        .renameTable(TableIdentifier.of("db", "rebuilt"), TableIdentifier.of("db", "swapped"));
+    sql.run("CREATE TABLE arrives_late AS SELECT 2 AS n");
+
+    for (String name : List.of("rolled", "swapped")) {
+      sql.withKey(name).assertRefused(overwrite.formatted(name), name + " has been written");
+    }
+  }
+
+  @Test
   void aFileWithNoIdsIsRewrittenWithAllItsValues() throws Exception {
     Table table = create("adopted", BY_PART, "copy-on-write");
     other.adopt("adopted", "1|a|x", "2|a|y");
@@ -365,6 +389,11 @@ class AttachedWritesTest {
   void filesHaveTheSchemeOfTheirTable() throws Exception {
     sql.run(
         "CREATE TABLE lake.db.hadoop (id bigint) WITH (location = 's3a://lake/tables/hadoop/')");
+    other
+        .table("hadoop")
+        .updateProperties()
+        .set("write.manifest.compression-codec", "snappy")
+        .commit();
     sql.run("INSERT INTO lake.db.hadoop VALUES 1, 2");
     sql.run("DELETE FROM lake.db.hadoop WHERE id = 1");
 
