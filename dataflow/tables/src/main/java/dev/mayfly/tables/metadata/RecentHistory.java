@@ -85,7 +85,7 @@ public final class RecentHistory {
   /** Newest first. */
   private static List<String> newestOf(String archives, int headBytes) {
     List<String> newest = new ArrayList<>();
-    long room = MOST_BYTES - headBytes;
+    long room = (long) MOST_BYTES - headBytes;
     for (String archive : List.of(archives.split(" ")).reversed()) {
       room -= MetadataFiles.sizeIn(archive);
       if (room >= 0 && !archive.isEmpty()) {
