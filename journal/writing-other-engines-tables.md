@@ -57,11 +57,23 @@ while Spark compacts.
 | Seed | Steps with equal rows | Racing updates that succeeded, Mayfly's and Spark's | Compactions | Lost or doubled |
 |---|---|---|---|---|
 | 1 | 128 of 128 | 120 of 120, and 14 of 120 | 64 | None |
+| 2, with pauses | 128 of 128 | 80 of 80, and 35 of 80 | 43 | None |
 
 The first race had no pauses, and Spark hardly won. It does not plan again after a conflict, while Mayfly does. So **a
 busy Mayfly writer can starve Spark's updates of the same rows,** as a second Spark with a retry loop would.
 
-Eleven rules were then broken on purpose, all at once, and the test for each failed in CI's own tests.
+Eleven rules were then broken on purpose, all at once, and the test that is meant for each failed.
+
+## What a tester found
+
+The tester was a model. All four were fixed before any release.
+
+| Find | Cause | Fix and test |
+|---|---|---|
+| The retry of an overwrite that had failed in planning undid Spark's roll-back, its fast-forward, or a table that was renamed into the name | I dated the first send against snapshots' own times, as for Mayfly's tables. None of those three makes a newer snapshot | The failure notes the table's UUID and sequence number. If it can't load the table, all rows count as newer. `AttachedWritesTest.aRetryOfASendThatFailedInPlanning…` |
+| `ADD COLUMN` in a transaction failed, on Mayfly's own tables | I gave a record that workers read a method that names Iceberg's library, which they load only later | `TravellingClassesTest` checks every such signature |
+| A `REVOKE` by a table's new name did nothing, and the grant returned with the old name | Entries go by name | It revokes on every entry with that UUID. `AttachedReadsTest.aRevokeFollowsARenamedTable` |
+| Manifests in Snappy could be neither read nor written | Avro's codec needs a native library | Mayfly reads them with the Snappy that it has for Parquet, and writes its own in gzip |
 
 ## What was not done
 
