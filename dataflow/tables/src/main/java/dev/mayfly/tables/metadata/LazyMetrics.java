@@ -2,6 +2,8 @@ package dev.mayfly.tables.metadata;
 
 import java.lang.ref.WeakReference;
 import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -44,9 +46,20 @@ final class LazyMetrics {
 
   private <V> Map<Integer, V> view(Function<Metrics, Map<Integer, V>> part) {
     return new AbstractMap<>() {
+      /** The library keeps this set, so it must not hold what was decoded either. */
       @Override
       public Set<Entry<Integer, V>> entrySet() {
-        return part.apply(decoded()).entrySet();
+        return new AbstractSet<>() {
+          @Override
+          public Iterator<Entry<Integer, V>> iterator() {
+            return part.apply(decoded()).entrySet().iterator();
+          }
+
+          @Override
+          public int size() {
+            return part.apply(decoded()).size();
+          }
+        };
       }
 
       @Override

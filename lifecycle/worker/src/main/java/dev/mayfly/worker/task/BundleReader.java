@@ -21,6 +21,9 @@ final class BundleReader {
 
   private static final int READS_AT_ONCE = 64;
 
+  /** A list is in memory twice while it is parsed. */
+  private static final long BYTES_AT_ONCE = 32 << 20;
+
   private BundleReader() {}
 
   /** Goes through a list in its order. */
@@ -32,11 +35,15 @@ final class BundleReader {
       throws InterruptedException, ExecutionException {
     Deque<Future<SegmentList>> reading = new ArrayDeque<>();
     int asked = 0;
+    long bytes = 0;
     try {
       for (ListedSegment entry : entries) {
-        for (; asked < entries.size() && reading.size() < READS_AT_ONCE; asked++) {
+        for (;
+            asked < entries.size() && reading.size() < READS_AT_ONCE && bytes < BYTES_AT_ONCE;
+            asked++) {
           if (isAList(entries.get(asked).getObject())) {
             reading.add(read(entries.get(asked).getObject(), reads));
+            bytes += Bundles.stored(entries.get(asked).getObject()).getSize();
           }
         }
         if (!isAList(entry.getObject())) {
@@ -51,6 +58,7 @@ final class BundleReader {
           }
         }
         var _ = reading.remove();
+        bytes -= Bundles.stored(entry.getObject()).getSize();
       }
     } finally {
       for (Future<SegmentList> unwanted : reading) {

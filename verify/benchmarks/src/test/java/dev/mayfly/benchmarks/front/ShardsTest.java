@@ -116,4 +116,15 @@ class ShardsTest {
     assertThat(store.get(Dimension.SPEEDS.key(0))).hasSize((int) Dimension.SPEEDS.size(0));
     assertThat(before.growth().get(Count.BYTES_READ)).isGreaterThanOrEqualTo(bytes.length);
   }
+
+  @Test
+  void aScratchBucketSpansThemToo() throws IOException {
+    store.ensureBuckets(1);
+    List<String> keys = IntStream.range(0, 10).mapToObj(number -> "rows/" + number).toList();
+    for (String key : keys) {
+      store.scratch(1).put(key, new byte[1]);
+    }
+    assertThat(store.scratch(1).list("rows/")).map(ObjectInfo::key).isEqualTo(keys);
+    assertThat(store.list("rows/")).isEmpty();
+  }
 }
