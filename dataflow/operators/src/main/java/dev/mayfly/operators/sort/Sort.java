@@ -66,7 +66,7 @@ public final class Sort implements Operator {
 
   private final List<Spool> runs = new ArrayList<>();
 
-  /** Runs that are not encoded. There are none once there are others. */
+  /** Runs that are not encoded. Once they fill the memory they spill as one, in few requests. */
   private final List<Batch> held = new ArrayList<>();
 
   /** Before the last phase, it is idle or writes the last of {@link #runs}. */
@@ -140,6 +140,7 @@ public final class Sort implements Operator {
     if (!merge.isIdle()) {
       Batch merged = merge.next(Batch.ROWS);
       if (merged.size() > 0) {
+        largestBlock = Math.max(largestBlock, merged.usedBytes());
         runs.getLast().add(codec.encode(merged, 0));
       }
       if (merge.isIdle()) {
@@ -147,15 +148,18 @@ public final class Sort implements Operator {
       }
     } else if (runs.size() > (phase == Phase.CONSUMING ? 2 * fanIn() : fanIn())) {
       writeRun();
+      encodeHeld();
       runs.sort(Comparator.comparingLong(Spool::bytes));
       mergeFirst(fanIn());
+      runs.add(newRun());
+    } else if (phase == Phase.CONSUMING && holdsTooMuch()) {
+      mergeHeld();
       runs.add(newRun());
     } else if (phase == Phase.CONSUMING) {
       consume(input.next(Batch.ROWS));
     } else {
       mergeFirst(runs.size());
-      held.forEach(run -> merge.add(run, newRun()));
-      held.clear();
+      mergeHeld();
       phase = Phase.DELIVERING;
     }
     return NOTHING;
@@ -164,6 +168,16 @@ public final class Sort implements Operator {
   private void mergeFirst(int count) {
     runs.subList(0, count).forEach(merge::add);
     runs.subList(0, count).clear();
+  }
+
+  private boolean holdsTooMuch() {
+    return held.size() > MAX_FAN_IN
+        || held.stream().mapToLong(Batch::usedBytes).sum() > setup.memory();
+  }
+
+  private void mergeHeld() {
+    held.forEach(run -> merge.add(run, newRun()));
+    held.clear();
   }
 
   private Spool newRun() {
@@ -239,11 +253,6 @@ public final class Sort implements Operator {
       Batch run = unsorted.emptyCopy();
       run.appendRows(unsorted, sorted, 0, count);
       held.add(run);
-      if (!runs.isEmpty()
-          || held.size() > MAX_FAN_IN
-          || held.stream().mapToLong(Batch::usedBytes).sum() > setup.memory()) {
-        encodeHeld();
-      }
       if (count == spec.end()) {
         cutoff.clear();
         cutoff.appendRows(unsorted, sorted, count - 1, count);
