@@ -13,10 +13,13 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.storage.ForwardingStore;
+import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.testkit.JobOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,6 +38,28 @@ class SpillTest {
     assertThat(output.rows()).isPositive();
     assertThat(output.faults().resumes()).isGreaterThan(5);
     assertThat(output.faults().kills()).isGreaterThan(5);
+  }
+
+  @Test
+  void aSortSpillsInFewObjects() throws IOException {
+    List<Integer> spills = new CopyOnWriteArrayList<>();
+    Tables watched =
+        new Tables(
+            new ForwardingStore(new MemoryStore()) {
+              @Override
+              public String put(String key, byte[] bytes) throws IOException {
+                if (key.endsWith(".state")) {
+                  spills.add(bytes.length);
+                }
+                return super.put(key, bytes);
+              }
+            });
+    Plan plan =
+        watched.random("t/", 3 * ROWS, ROWS, 1, random).orderBy(Order.ascending("x")).plan();
+
+    watched.check(watched.tester.withSlots(1).withHeap(16 << 20), plan, new Tuning(1 << 30, 1));
+
+    assertThat(spills).hasSizeBetween(2, 5);
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class ScenarioOptions {
   @Option(names = "--store-times", description = "Makes the store so many times as fast.")
   private double storeTimes = 1;
 
-  @Option(names = "--scratch-buckets", description = "Each has the store's request rates.")
+  @Option(names = "--scratch-buckets", description = "On S3, each has its own request rates.")
   private int scratchBuckets;
 
   @Option(names = "--worker-mb", split = ",", description = "The sizes on offer. Default: 2048.")
@@ -129,12 +129,14 @@ public final class ScenarioOptions {
       throw new IllegalArgumentException("the input needs a megabyte, and each file a kilobyte");
     }
     Ground ground = cloud ? Ground.CLOUD : s3 ? Ground.CLOUD.onSharedHosts() : Ground.RIG;
+    // More buckets give the rig's store no more machines.
+    int buckets = ground.oneQueue() ? 1 : Math.max(1, scratchBuckets);
     return new Scenario(
         workload,
         slots,
         name.linkMbit,
         List.copyOf(workerMb),
-        ground.withStoreTimes(storeTimes * Math.max(1, scratchBuckets), storeTimes * scale),
+        ground.withStoreTimes(storeTimes * buckets, storeTimes * scale),
         faults / 100,
         troubles.stream().map(Trouble::parse).toList(),
         Duration.ofMillis((long) (1000 * Math.max(0, planningSeconds))),

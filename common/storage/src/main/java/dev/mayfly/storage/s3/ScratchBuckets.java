@@ -69,6 +69,15 @@ public final class ScratchBuckets extends ForwardingStore {
     return 0;
   }
 
+  /** Whether a failure is about the bucket, and not about the caller's key or the moment. */
+  public static boolean isGoneOrShut(IOException failure) {
+    return failure instanceof S3Exception answer
+        && (answer.is("NoSuchBucket")
+            || answer.isDenial()
+            || answer.is("AllAccessDisabled")
+            || answer.status() / 100 == 3);
+  }
+
   /** Whether a failure says that the bucket is gone or shut, or lacks the object. */
   private static boolean rulesOut(IOException failure) {
     return failure instanceof NoSuchObjectException

@@ -46,7 +46,7 @@ final class LazyMetrics {
 
   private <V> Map<Integer, V> view(Function<Metrics, Map<Integer, V>> part) {
     return new AbstractMap<>() {
-      /** The library keeps this set, so it must not hold what was decoded either. */
+      // The library keeps this set, so it must not hold what was decoded either.
       @Override
       public Set<Entry<Integer, V>> entrySet() {
         return new AbstractSet<>() {

@@ -148,7 +148,8 @@ public sealed interface Effect {
   record ListOutputs() implements StorageWork {}
 
   /**
-   * Lists a page, deletes or aborts uploads in a scratch bucket. One that is gone holds nothing.
+   * Lists a page, deletes or aborts uploads in a scratch bucket. One that is gone or shut lists
+   * nothing.
    */
   record InScratch(int bucket, StorageWork work) implements StorageWork {}
 

@@ -28,7 +28,7 @@ enum Form {
   /**
    * Brings all rows together by their ids, to number the copies of each, and writes only totals.
    */
-  EXCHANGE(1e6, Set.of());
+  EXCHANGE(1.0e6, Set.of());
 
   /** Stands in a statement for the name of the table that it makes. */
   static final String RESULT = "RESULT";
@@ -41,8 +41,8 @@ enum Form {
   /**
    * Describes a form.
    *
-   * @param referenceRowsPerSecond of DuckDB 1.5.1 on one core of an AMD EPYC, from the same files
-   *     to Parquet with zstd
+   * @param referenceRowsPerSecond of DuckDB 1.5.1, or 2.0.0 for the last, on one core of an AMD
+   *     EPYC, from the same files to Parquet with zstd
    * @param columns those that it reads, or none for all
    */
   Form(double referenceRowsPerSecond, Set<String> columns) {

@@ -139,9 +139,11 @@ public final class ChoreRunner implements AutoCloseable {
     try {
       return sweep(store.scratch(number), work);
     } catch (IOException e) {
-      if (!S3Store.lacksBucket(e)) {
+      if (!ScratchBuckets.isGoneOrShut(e)) {
         throw e;
       }
+      // To wait for it would keep every job's other buckets unswept, perhaps for ever.
+      LOG.warn("scratch bucket {} is not swept: {}", number, e.getMessage());
       return work instanceof Effect.ListPage ? new Event.Listed(List.of()) : new Event.Done();
     }
   }

@@ -99,6 +99,20 @@ class RefusedPathsTest {
     assertThat(checked.seen().getObstacle()).contains("raw/result", "AccessDenied");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "403, AccessDenied, true",
+    "301, PermanentRedirect, true",
+    "403, InvalidAccessKeyId, false",
+    "503, SlowDown, false"
+  })
+  void aSweepPassesOverAScratchBucketOnlyIfThatIsShut(int answer, String error, boolean passes) {
+    status = answer;
+    code = error;
+    assertThat(run(new Effect.InScratch(1, new Effect.Delete(List.of("a", "b")))))
+        .isInstanceOf(passes ? Event.Done.class : Event.Failed.class);
+  }
+
   /** A denial can be lifted and an outage can pass, and then a late write would publish. */
   @ParameterizedTest
   @CsvSource({
