@@ -5,7 +5,6 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
-import dev.mayfly.storage.s3.S3Exception;
 import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.s3.Versioning;
 import java.io.IOException;
@@ -19,11 +18,6 @@ final class ScratchCheck {
   static String of(StorageSettings own, int count) throws IOException {
     for (int number = 1; number <= count; number++) {
       tryOut(own.withBucket(StorageSettings.scratchBucket(own.bucket(), number)), count);
-    }
-    String next = StorageSettings.scratchBucket(own.bucket(), count + 1);
-    if (own.kind().isTrusted() && holdsObjectsOfJobs(own.withBucket(next))) {
-      throw new IOException(
-          next + " holds rows of jobs, and is no longer swept; empty it, and any later ones");
     }
     return count == 0
         ? "none, so exchanges share the request rates of the cluster's bucket"
@@ -43,14 +37,6 @@ final class ScratchCheck {
     if (Versioning.of(scratch, RetryLimits.DEFAULT, Layout.ROOT) == Versioning.KEEPING) {
       throw new IOException(
           scratch.bucket() + " is versioned, so rows that are swept stay; turn that off");
-    }
-  }
-
-  private static boolean holdsObjectsOfJobs(StorageSettings bucket) throws IOException {
-    try (RemoteStore store = Stores.open(bucket)) {
-      return !store.listSome(Layout.ROOT + "jobs/").isEmpty();
-    } catch (S3Exception notTheClusters) {
-      return false;
     }
   }
 }

@@ -26,8 +26,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,11 +124,12 @@ public final class S3Transport {
     }
   }
 
-  /** For another bucket, on the first one's connections and as a part of its traffic. */
+  /** For a scratch bucket, on the first one's connections and as a part of its traffic. */
   S3Transport(S3Transport first, String bucket) {
     this.lookUpChecks = first.lookUpChecks;
     this.settings = first.settings.withBucket(bucket);
-    this.patience = first.patience;
+    Duration total = Collections.min(List.of(first.patience.total(), ScratchBuckets.TRIED_FOR));
+    this.patience = new RetryLimits(first.patience.stall(), total, first.patience.repeatsLate());
     this.kind = first.kind;
     this.signer = first.signer;
     this.dialer = first.dialer;

@@ -81,7 +81,7 @@ final class Rig {
   SchedulerCore core;
   Instant now = Instant.parse("2027-01-05T00:00:00Z");
 
-  final Settings settings;
+  Settings settings;
   private final Random random = new Random(1);
   private final Deque<Effect> effects = new ArrayDeque<>();
   private final List<LogRecord> proposed = new ArrayList<>();

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Failure;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import java.util.ArrayList;
@@ -31,6 +32,22 @@ class ScratchUseTest {
   }
 
   @Test
+  void aTaskWhoseSegmentWasLostWritesToTheClustersBucket() {
+    rig.submit(ANA, stage(4), stage(1, 0));
+    ScriptedWorker worker = rig.dial();
+    for (int task = 0; task < 3; task++) {
+      worker.finish();
+    }
+    assertThat(worker.grant.getScratchBuckets()).isOne();
+
+    worker.fail(Failure.Cause.LOST_OBJECT, worker.finish());
+    rig.passSeconds(1);
+
+    assertThat(worker.grant.getLease().getStage()).isZero();
+    assertThat(worker.grant.getScratchBuckets()).isZero();
+  }
+
+  @Test
   void aSmallJobCostsNoRequestsThere() {
     rig.submit(ANA, stage(3));
     ScriptedWorker worker = rig.dial();
@@ -43,7 +60,7 @@ class ScratchUseTest {
   }
 
   @Test
-  void aNewLeaderSweepsEveryOneThatAnAttemptWasGivenAndSparesLiveAttempts() {
+  void aLeaderThatHasNoneSweepsEveryOneThatAnAttemptWasGivenAndSparesLiveAttempts() {
     String job = rig.submit(ANA, stage(9));
     ScriptedWorker worker = rig.dial();
     for (int task = 0; task < 8; task++) {
@@ -59,6 +76,7 @@ class ScratchUseTest {
     assertThat(held).containsExactly(live);
 
     worker.finish();
+    rig.settings = rig.settings.withSpeeds(ClusterSpeeds.DEFAULTS);
     rig.failOver();
     rig.passSeconds(5);
     assertThat(held).isEmpty();

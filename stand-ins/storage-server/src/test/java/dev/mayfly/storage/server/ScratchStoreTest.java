@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
@@ -11,11 +12,16 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.storage.http.StorageDownException;
 import dev.mayfly.storage.s3.ScratchBuckets;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +81,36 @@ class ScratchStoreTest {
   })
   void onlyAnAttemptsObjectCanNameOne(String key, int number) {
     assertThat(ScratchBuckets.numberOf(key)).isEqualTo(number);
+  }
+
+  @Test
+  void oneThatKeepsFailingIsDoneWithout() throws IOException {
+    String before = FOLDER + 0 + ScratchBuckets.markOf(1) + ".rows";
+    String after = FOLDER + 1 + ScratchBuckets.markOf(1) + ".rows";
+    store.put(before, new byte[1]);
+    AtomicInteger failures = new AtomicInteger();
+    InvocationHandler failing =
+        (_, _, _) -> {
+          failures.incrementAndGet();
+          throw new StorageDownException("503", new IOException());
+        };
+    Class<?>[] types = {ObjectStore.class};
+    ObjectStore sick =
+        new ForwardingStore(own) {
+          @Override
+          public ObjectStore scratch(int number) {
+            return (ObjectStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), types, failing);
+          }
+        };
+    ObjectStore without = new ScratchBuckets(sick, Duration.ZERO);
+
+    without.put(after, new byte[1]);
+    assertThat(without.head(after)).isPresent();
+    assertThat(failures).hasValue(1);
+    assertThatThrownBy(() -> without.read(before, 0, 1, null))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThat(failures).hasValue(2);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.SpeedProfile;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.context.ScratchUse;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Committers;
@@ -55,7 +56,7 @@ record Grants(
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setQuickestAnswerMs(context.quickestAnswerMs())
             .setSpeeds(speedsFor(task.job()))
-            .setScratchBuckets(ScratchUse.forAttempts(context, task.job()))
+            .setScratchBuckets(ScratchUse.forAnAttemptAt(context, task))
             .setMayKeepFolders(true)
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)

@@ -311,7 +311,7 @@ final class Janitor {
 
   /** Takes the buckets in turn. The cluster's own has the number zero. */
   private void sweepFrom(Job job, BooleanSupplier turn, int bucket, Runnable then) {
-    if (bucket > ScratchUse.toSweep(context, job)) {
+    if (bucket > job.scratchBuckets()) {
       then.run();
       return;
     }

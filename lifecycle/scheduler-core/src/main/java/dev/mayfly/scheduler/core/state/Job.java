@@ -77,6 +77,7 @@ public final class Job {
 
   String heir = "";
   long workDroppedAtMs;
+  int scratchBuckets;
 
   /** The numbers of the results that its plan reads, until it ends. */
   long[] sources = Lineage.NO_SOURCES;
@@ -431,6 +432,11 @@ public final class Job {
       return proposal().objects();
     }
     return Stream.concat(outputSegments().stream(), setAside().lists().stream()).toList();
+  }
+
+  /** The first so many may hold objects of its folder. */
+  public int scratchBuckets() {
+    return scratchBuckets;
   }
 
   /**

@@ -51,6 +51,7 @@ final class LeaseRules {
       task.stage().startedAtMs = at;
     }
 
+    task.job().scratchBuckets = Math.max(task.job().scratchBuckets, grant.getScratchBuckets());
     task.job().count(Tally.GRANTS, 1);
     task.job().count(Tally.RESUMES, task.head == null ? 0 : 1);
     changes.accept(new Change.Granted(lease));

@@ -52,6 +52,7 @@ record ResumeRules(State state, Endings endings) {
                         && Inheritance.allows(work.spec, heir.spec))
             .orElse(null);
     failed.heir = heir.id();
+    heir.scratchBuckets = failed.scratchBuckets;
     endings.dropWork(failed, at);
   }
 

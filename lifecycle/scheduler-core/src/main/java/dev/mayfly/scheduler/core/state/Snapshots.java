@@ -166,6 +166,7 @@ public final class Snapshots {
             .setRejection(job.rejection)
             .setHoldsKey(job.holdsKey)
             .setHeir(job.heir)
+            .setScratchBuckets(job.scratchBuckets)
             .setWorkDroppedAtMs(job.workDroppedAtMs)
             .setSwept(job.swept);
     job.tries.forEach(
@@ -223,6 +224,7 @@ public final class Snapshots {
     job.rejection = saved.getRejection();
     job.holdsKey = saved.getHoldsKey();
     job.heir = saved.getHeir();
+    job.scratchBuckets = saved.getScratchBuckets();
     job.workDroppedAtMs = saved.getWorkDroppedAtMs();
     job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));

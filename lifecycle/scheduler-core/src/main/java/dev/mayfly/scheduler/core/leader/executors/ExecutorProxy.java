@@ -20,6 +20,7 @@ import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.context.ScratchUse;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
@@ -295,6 +296,7 @@ public final class ExecutorProxy implements Executor {
                     .setHost(host)
                     .setMemoryMb(memoryMb)
                     .setEpoch(task.job().epoch())
+                    .setScratchBuckets(ScratchUse.forNextGrant(context, task.job()))
                     .setBacksUp(holder == null ? 0 : holder.token())));
   }
 
