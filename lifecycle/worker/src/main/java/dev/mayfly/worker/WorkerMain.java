@@ -1,6 +1,7 @@
 package dev.mayfly.worker;
 
 import dev.mayfly.worker.lambda.Exit;
+import dev.mayfly.worker.lambda.HugePages;
 import dev.mayfly.worker.lambda.JobPrograms;
 import dev.mayfly.worker.lambda.Restart;
 import dev.mayfly.worker.lambda.RuntimeLoop;
@@ -50,6 +51,7 @@ public final class WorkerMain {
     try {
       Scratch.clear();
       worker = Worker.ofProcess(environment, JobPrograms::track);
+      worker.betweenSteps(new HugePages()::check);
     } catch (IOException | IllegalArgumentException e) {
       runtime.reportInitError(String.valueOf(e.getMessage()));
       throw e;

@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -93,6 +95,23 @@ final class Tasks {
           out.write((jvm.getVMOption(option).getValue() + " " + List.of(files)).getBytes(UTF_8));
           out.finish(1);
         });
+  }
+
+  /** Fills so much of the heap in one step, and then writes whether that may have huge pages. */
+  static Scripted looksForHugePages(int megabytes) {
+    int[] steps = {0};
+    return new Scripted(
+        task -> {
+          if (steps[0]++ == 0) {
+            garbage = new long[megabytes << 17];
+            return true;
+          }
+          ObjectWriter out = task.createSegment("bin");
+          out.write(Files.readString(Path.of("/proc/self/smaps")).contains(" hg") ? 1 : 0);
+          out.finish(1);
+          return false;
+        },
+        _ -> {});
   }
 
   /** Writes the id of a program whose parent has ended, and which has a session of its own. */

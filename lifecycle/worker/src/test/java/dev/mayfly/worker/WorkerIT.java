@@ -2,6 +2,7 @@ package dev.mayfly.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The packaged worker, launched as a platform launches it. */
 class WorkerIT {
@@ -106,6 +109,20 @@ class WorkerIT {
             "mayfly attempt-start job 0 0 1",
             "mayfly attempt-running 1",
             "mayfly attempt-end 1 finished");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1g, 64, 1", "1g, 1, 0", "256m, 64, 0"})
+  void asksForHugePagesOnlyForLargeWorkInALargeHeap(String memory, int megabytes, byte asked)
+      throws Exception {
+    assumeTrue(Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage")));
+    stand.close();
+    stand = new Stand(scratch, Map.of(), OPTIONS, "-XX:MaxRAM=" + memory, "-jar", JAR);
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.looksForHugePages(megabytes)));
+      assertThat(stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey()))
+          .containsExactly(asked);
+    }
   }
 
   @Test

@@ -108,6 +108,7 @@ public final class AttemptRunner {
   private CompletableFuture<Saved> stepUntilDone() throws Exception {
     while (step()) {
       HeapReserve.check();
+      sandbox.stepped();
       if (periodic.isCompletedExceptionally()) {
         // It ends the attempt between two steps, so that the job's code needs no interrupt.
         periodic.get();

@@ -73,6 +73,11 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
+  /** Has the task thread do something between steps. Call it before the first invocation. */
+  public void betweenSteps(Runnable work) {
+    sandbox.betweenSteps(work);
+  }
+
   /** The bucket, as a worker's process reaches it. */
   public static ObjectStore storeOf(Map<String, String> environment) {
     StorageSettings settings = StorageSettings.fromEnvironment(environment);

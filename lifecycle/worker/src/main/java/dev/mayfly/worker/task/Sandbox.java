@@ -23,6 +23,7 @@ public final class Sandbox implements AutoCloseable {
   private final BlobCache blobs;
   private final KnownFiles known;
   private final JobClasses classes;
+  private Runnable betweenSteps = () -> {};
   private volatile ThreadPoolExecutor transfers = newTransfers();
   private volatile Duration lifetime = TaskContext.UNLIMITED;
   private volatile String bundledJob = "";
@@ -79,6 +80,16 @@ public final class Sandbox implements AutoCloseable {
   /** Has something done before a job's own code is loaded. Call it before the first attempt. */
   public void beforeOwnCode(Runnable work) {
     classes.beforeLoading = work;
+  }
+
+  /** Has something done between a task's steps. Call it before the first attempt. */
+  public void betweenSteps(Runnable work) {
+    betweenSteps = work;
+  }
+
+  /** For the task thread, after a step that was not its task's last. */
+  public void stepped() {
+    betweenSteps.run();
   }
 
   /** Learns the lifetime of the invocation that is starting. */
