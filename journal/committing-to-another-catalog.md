@@ -47,7 +47,11 @@ settle the request again, and might find it hidden. I kept the second round.
 shows it. The design asked that keyed writes then be refused. A write with no key would overwrite the property, and a
 job that was running at the backup would commit again. So all writes are refused until an administrator adopts the commit.
 
-The same case rules out sweeping by the log. A restored log shows a job as running whose files the table already has, and
+The property's name has the cluster's id, so that two clusters can write one table. But a new cluster that takes a backup
+over has another id, and would not have looked at its forerunner's property. So a commit's name also has a hash of the
+attached catalog's entry, which a takeover keeps. That fails only if the catalog is attached anew as well.
+
+The restore also rules out sweeping by the log. A restored log shows a job as running whose files the table already has, and
 would delete them when the job ends. The model's `SWEEPS_BY_THE_LOG` finds that. My second idea was to sweep
 the jobs that a leader had seen start, but a reservation in the backup can start in both histories. My third was to sweep
 the unsent files of the attempts that a leader has granted, when their job ends. That passed 3,000 seeds, and failed one of them after a

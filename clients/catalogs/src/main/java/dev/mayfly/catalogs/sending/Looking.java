@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 
 /** Gives a job's commit stage the metadata of its table, since no worker can ask the catalog. */
 record Looking(Errand errand, Errand.Look look, RemoteTable remote, ObjectStore store) {
@@ -69,8 +70,23 @@ record Looking(Errand errand, Errand.Look look, RemoteTable remote, ObjectStore 
     return new ErrandReport(
         errand.id(),
         Finding.LOADED,
-        report(Finding.LOADED, table.property(errand.property())).detail(),
+        report(Finding.LOADED, lastCommitIn(table)).detail(),
         new Head(name, bytes.length, (int) Hashes.crc32c(bytes)));
+  }
+
+  /**
+   * Until this cluster has written the table, the last commits of its forerunners stand for its
+   * own.
+   */
+  private String lastCommitIn(LoadedTable table) {
+    String name = errand.property();
+    return table.property(name).isEmpty()
+        ? table
+            .propertiesFrom(name.substring(0, name.lastIndexOf('.') + 1))
+            .filter(commit -> commit.contains(look.lineage()))
+            .sorted()
+            .collect(Collectors.joining("+"))
+        : table.property(name);
   }
 
   private ErrandReport report(Finding finding, String detail) {

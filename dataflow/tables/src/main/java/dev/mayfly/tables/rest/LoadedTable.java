@@ -3,6 +3,7 @@ package dev.mayfly.tables.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -33,6 +34,14 @@ public final class LoadedTable {
   /** Empty if it is not set. */
   public String property(String name) {
     return json.path("properties").path(name).asText("");
+  }
+
+  /** The values of the properties whose names begin so. */
+  public Stream<String> propertiesFrom(String start) {
+    return json.path("properties")
+        .propertyStream()
+        .filter(each -> each.getKey().startsWith(start))
+        .map(each -> each.getValue().asText());
   }
 
   public boolean hasSnapshot() {

@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.Table;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -50,13 +50,29 @@ class AttachedRestoresTest {
     }
   }
 
-  @Test
-  void aTableThatALostHistoryHasWrittenTakesNoWriteUntilThatIsAdopted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableThatALostHistoryHasWrittenTakesNoWriteUntilThatIsAdopted(boolean underAnotherId)
+      throws Exception {
     String table = lake.create("restored");
     lake.load(table, 1);
     copy(true, true, true);
     lake.load(table, 2);
     copy(false, true, true);
+    if (underAnotherId) {
+      // So the table looks to a new cluster that has taken the backup over.
+      Table stored = lake.other.table(table);
+      String own =
+          stored.properties().keySet().stream()
+              .filter(name -> name.startsWith("mayfly."))
+              .findAny()
+              .orElseThrow();
+      stored
+          .updateProperties()
+          .set("mayfly.last-commit.former", stored.properties().get(own))
+          .remove(own)
+          .commit();
+    }
 
     assertThat(lake.load(table, 1).repeat()).isTrue();
     Matcher advice =
@@ -65,7 +81,13 @@ class AttachedRestoresTest {
     lake.sql.assertRefused("INSERT INTO lake.db.restored VALUES 3", "does not know");
     lake.mayfly("settle", "--adopt", advice.group(1)).assertSucceeded();
     lake.load(table, 3);
-    lake.assertRows(table, "0", "1", "2", "3");
+    lake.other
+        .table(table)
+        .updateProperties()
+        .set("mayfly.last-commit.stranger", "t_1-2-3")
+        .commit();
+    lake.load(table, 4);
+    lake.assertRows(table, "0", "1", "2", "3", "4");
   }
 
   @ParameterizedTest

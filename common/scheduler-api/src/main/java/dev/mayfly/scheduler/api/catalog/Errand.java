@@ -23,8 +23,10 @@ public record Errand(
    *
    * @param folder the job's, in the cluster's bucket
    * @param probes whether to ask too if the catalog would deny a commit
+   * @param lineage what the names of the cluster's commits contain, and also those of any cluster
+   *     whose bucket it has taken over
    */
-  public record Look(String folder, boolean probes) {}
+  public record Look(String folder, boolean probes, String lineage) {}
 
   /**
    * Sends the request or ends it, until the metadata shows what became of it.

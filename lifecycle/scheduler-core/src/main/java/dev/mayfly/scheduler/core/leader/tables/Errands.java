@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.OutsideBase;
@@ -27,6 +28,7 @@ import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +83,7 @@ public final class Errands {
       return true;
     }
     if (catalog().isSettled(table.getUuid()) && !isCurrent(job, looks.get(job))) {
-      String name = job.id() + "-" + Long.toHexString(context.uniqueNumber());
+      String name = job.id() + lineageOf(table) + Long.toHexString(context.uniqueNumber());
       looks.put(job, new Look(name, job.epoch(), ledgerOf(table).getLastCommit()));
       post();
     }
@@ -151,7 +153,7 @@ public final class Errands {
         ApiForms.of(table),
         ApiForms.of(catalog().sealed().attachmentOf(table.getName())),
         PROPERTY + vouching.cluster(),
-        new Errand.Look(Layout.jobFolder(job.id()), !job.transaction().hasBase()),
+        new Errand.Look(Layout.jobFolder(job.id()), !job.transaction().hasBase(), lineageOf(table)),
         null);
   }
 
@@ -298,6 +300,15 @@ public final class Errands {
                     request.getSummary().getAtMs(),
                     board.newsOf(request.getName())))
         .toList();
+  }
+
+  /** A takeover changes the cluster's id, and with it the property, but not the id of an entry. */
+  private String lineageOf(OutsideSpec table) {
+    CatalogRecord attached =
+        catalog().sealed().byName(table.getName().toBuilder().clearSchema().clearName().build());
+    return "-"
+        + HexFormat.of().toHexDigits(attached == null ? 0 : attached.getId().hashCode())
+        + "-";
   }
 
   private OutsideLedger ledgerOf(OutsideSpec table) {
