@@ -19,8 +19,9 @@ became of it.
 | A mark in the snapshot's summary, as Flink has | It goes when the snapshot expires |
 | **A new sequence number, and a property** | This was chosen. The number makes it apply once, and the property outlasts an expiry |
 
-Iceberg does not check the number of a snapshot that has no parent, so a table with none first gets an empty one. For the
-same reason a snapshot with no parent is no proof that a rival has taken our number.
+Iceberg does not check the number of a snapshot that has no parent, so a table with none first gets an empty one. At first
+such a snapshot did not count as having taken our number either. A tester, which was a model, showed that every
+`CREATE OR REPLACE` by Spark then needed an administrator. It counts now, since our snapshot and the property are looked for first.
 
 A refused request is not yet harmless, since a roll-back may let a late copy apply. So the gateway takes its number with an
 empty snapshot before the job makes another request. That snapshot goes on the main branch. One on no branch would disturb
@@ -73,9 +74,9 @@ and the commit. So workers write in place, with keys that name the bucket. Neith
 
 | Check | Size | Found |
 |---|---|---|
-| `outside.pml` | 677,249 states, and eight looser readings that each fail | A second unsettled request breaks nothing in the model, since sequence numbers keep the two apart. One at a time is needed only to read the property |
-| The simulator | Five mutations, each caught within 300 seeds | A job never ran its commit stage again if the leader had changed since its seal, which stopped 20 of the first 266 seeds. And the late delete above |
-| Real processes, with Iceberg's server and pyiceberg | 24 cases, with the leader and the gateways killed or paused before and after the catalog applies | Nothing more |
+| `outside.pml` | 1.3 million states, and eight looser readings that each fail | A second unsettled request breaks nothing in the model, since sequence numbers keep the two apart. One at a time is needed only to read the property |
+| The simulator | 15,000 seeds and 609 simulated hours. Five mutations are each caught within 300 seeds | A job never ran its commit stage again if the leader had changed since its seal, which stopped 20 of the first 266 seeds. And the late delete above |
+| Real processes, with Iceberg's server and pyiceberg | 27 cases, with the leader and the gateways killed or paused before and after the catalog applies | Nothing more |
 | Reading the code again | | A look and the request that followed it had one id, so a very late report of the look could have settled the request. And a catalog that took 2 s cost a job its turn, so that all waiting jobs ran their commit stages in vain |
 
 ## The cost

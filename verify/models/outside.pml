@@ -72,7 +72,7 @@ active proctype m(){
  :: d_step{ log.open -> sent=sent|B(log.open) }
  ARRIVES(1) ARRIVES(2) ARRIVES(3)
  :: d_step{ log.open -> taken=false;
-    for (i : 1 .. IDS) { taken=(taken || (HAS(listed,i) && parent[i] && number[i]==number[log.open])) }
+    for (i : 1 .. IDS) { taken=(taken || (HAS(listed,i) && number[i]==number[log.open])) }
     if
     :: SHOWS(log.open) -> foundApplied=foundApplied|B(log.open)
     :: !SHOWS(log.open) && DEAD(log.open) -> foundDead=foundDead|B(log.open)

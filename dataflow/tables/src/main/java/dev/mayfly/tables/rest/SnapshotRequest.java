@@ -190,8 +190,8 @@ public final class SnapshotRequest {
       if (other.path(ID).asLong() == snapshot.path(ID).asLong()) {
         return Fate.APPLIED;
       }
-      // One with no parent may have been given a number that was used before.
-      taken |= other.path(NUMBER).asLong() == number && other.hasNonNull(PARENT);
+
+      taken |= other.path(NUMBER).asLong() == number;
     }
     if (mark != null && table.property(mark.property()).equals(mark.value())) {
       return Fate.APPLIED;

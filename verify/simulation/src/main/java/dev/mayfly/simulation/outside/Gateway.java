@@ -123,8 +123,7 @@ final class Gateway {
       report(ErrandReport.of(errand, ErrandReport.Finding.APPLIED, ""));
     } else if (table.lastNumber() >= request.number()) {
       boolean taken =
-          table.snapshots().stream()
-              .anyMatch(each -> each.number() == request.number() && each.parent() != 0);
+          table.snapshots().stream().anyMatch(each -> each.number() == request.number());
       world.reachIf(taken, Branch.REQUEST_OVERTAKEN);
       report(
           ErrandReport.of(

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterAll;
@@ -406,5 +407,30 @@ class AttachedFaultsTest {
     return new Courier(
             new Connections(Map.of()), lake.cluster.store(), Clock.offset(Clock.systemUTC(), ahead))
         .run(errand);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestThatMeetsAReplacementOfItsTableIsMadeAgain(boolean withSnapshot) throws Exception {
+    String table = lake.create("replaced_" + withSnapshot);
+    Future<Call> struck =
+        lake.proxy.once(
+            table,
+            Kind.COMMIT,
+            call -> {
+              lake.server
+                  .catalog()
+                  .newReplaceTableTransaction(
+                      TableIdentifier.of("db", table), lake.other.table(table).schema(), false)
+                  .commitTransaction();
+              if (withSnapshot) {
+                lake.other.table(table).newFastAppend().commit();
+              }
+              return call.forward();
+            });
+
+    Eventually.get("the load has ended", lake.startLoad(table, 1));
+    assertThat(struck.get().forward().status()).isNotEqualTo(200);
+    lake.assertRows(table, "1");
   }
 }

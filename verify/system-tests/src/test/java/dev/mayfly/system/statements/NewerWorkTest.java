@@ -369,6 +369,22 @@ class NewerWorkTest {
   }
 
   @Test
+  void aFailedSendGuardsTheRetryOfAnyoneForWhomItsKeyCounts() throws IOException {
+    Analyst sql = withTables();
+    String schema = sql.session().sql().schema();
+    String token = cluster.nodes().addUser("cy_" + schema, false);
+    sql.run("GRANT SELECT, INSERT, DELETE ON SCHEMA %s TO cy_%1$s".formatted(schema));
+    Analyst keyed = sql.withKey(schema);
+    try (MayflyClient cy = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      new Analyst(new Statements(cy), keyed.session())
+          .assertRefused("INSERT OVERWRITE t " + ROWS, "n/a");
+    }
+    sql.run(MEND + NEWER);
+
+    keyed.assertRefused("INSERT OVERWRITE t " + ROWS, ".t has been written since");
+  }
+
+  @Test
   void aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows() throws IOException {
     Analyst sql = withTables();
     Analyst keyed = sql.withKey("conflict");

@@ -34,7 +34,7 @@ public record CommitKeyStatus(
     this(repeat, running, resumable, null, Map.of(), 0, false);
   }
 
-  public CommitKeyStatus triedAt(long timeMs, Map<String, String> notes, boolean lost) {
+  public CommitKeyStatus triedAt(@Nullable Long timeMs, Map<String, String> notes, boolean lost) {
     return new CommitKeyStatus(repeat, running, resumable, timeMs, notes, sequence, lost);
   }
 

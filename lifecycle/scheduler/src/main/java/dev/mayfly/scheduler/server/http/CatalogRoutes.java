@@ -26,7 +26,6 @@ import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.MajorityTime;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,6 +49,10 @@ record CatalogRoutes(
 
   /** The client then asks again. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
+  private static final List<Privilege> ALL =
+      List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
+  private static final List<List<Privilege>> ANY = ALL.stream().map(List::of).toList();
 
   CatalogListing read(Call call) {
     CatalogRequest request = call.json(CatalogRequest.class);
@@ -135,7 +138,7 @@ record CatalogRoutes(
     targets.forEach(SubmittedTransactions::checkName);
     SubmittedTransactions.checkKey(key);
     Call.confirmLead(log);
-    boolean colleague = call.access().trusted() || mayChange(call.caller(), targets);
+    boolean colleague = call.access().trusted() || mayChange(call.caller(), targets, List.of(ALL));
     CompletableFuture<CommitKeyStatus> asked = driver.askKey(call.caller(), key, colleague);
     List<KeySend> all = sendsOf(key, call.caller());
     CommitKeyStatus status =
@@ -145,21 +148,21 @@ record CatalogRoutes(
                     driver.query(core -> core.state().catalog().lastServed().getSequence())));
     Set<String> names = targets.stream().map(SendNotes::tagOf).collect(Collectors.toSet());
     String statement = SendNotes.tagOf(key.statementHash());
-    // A stranger's try must neither choose the day of this one, nor stop it.
-    List<KeySend> sends =
+    List<KeySend> related =
         all.stream()
             .filter(
                 send ->
                     send.analyst().equals(call.caller().analyst())
-                        || (colleague
-                            && (send.notes().statement().equals(statement)
-                                || !Collections.disjoint(send.notes().found().keySet(), names))
-                            && mayChange(new Event.Caller(send.analyst(), send.admin()), targets)))
+                        || send.notes().statement().equals(statement)
+                        || !Collections.disjoint(send.notes().found().keySet(), names))
             .toList();
+    // A stranger's try must not stop this one, and only a full colleague's chooses its day.
+    List<KeySend> sends = byColleagues(related, call, targets, ANY);
     if (sends.isEmpty()) {
       return status;
     }
-    KeySend last = sends.getLast();
+    List<KeySend> dating = byColleagues(sends, call, targets, List.of(ALL));
+    KeySend last = dating.isEmpty() ? null : dating.getLast();
     Map<String, String> found = new HashMap<>(KeySend.firstFound(sends, status.repeat() != null));
     if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
       found
@@ -169,9 +172,24 @@ record CatalogRoutes(
                   !names.contains(name) && !Set.of(SendNotes.REST, SendNotes.PLACE).contains(name));
     }
     return status.triedAt(
-        last.notes().clockMs(),
+        last == null ? null : Long.valueOf(last.notes().clockMs()),
         found,
-        found.isEmpty() && (last.end() == KeySend.End.LOST || last.end() == KeySend.End.UNDONE));
+        found.isEmpty()
+            && last != null
+            && (last.end() == KeySend.End.LOST || last.end() == KeySend.End.UNDONE));
+  }
+
+  /** The caller's own sends, and the others' if both users have one of some sets of rights. */
+  private List<KeySend> byColleagues(
+      List<KeySend> sends, Call call, List<EntryName> targets, List<List<Privilege>> rights) {
+    return sends.stream()
+        .filter(
+            send ->
+                send.analyst().equals(call.caller().analyst())
+                    || ((call.access().trusted() || mayChange(call.caller(), targets, rights))
+                        && mayChange(
+                            new Event.Caller(send.analyst(), send.admin()), targets, rights)))
+        .toList();
   }
 
   /** The log is asked first, since a send leaves it once the bucket has it. */
@@ -189,28 +207,36 @@ record CatalogRoutes(
     }
   }
 
-  private boolean mayChange(Event.Caller user, List<EntryName> names) {
+  private boolean mayChange(
+      Event.Caller user, List<EntryName> names, List<List<Privilege>> rights) {
     return !names.isEmpty()
         && Call.await(
             driver.query(
-                core -> mayChange(new CatalogView(core.state().catalog().served()), user, names)));
+                core -> {
+                  var catalog = new CatalogView(core.state().catalog().served());
+                  return names.stream()
+                      .allMatch(
+                          name ->
+                              rights.stream()
+                                  .anyMatch(each -> mayChange(catalog, user, name, each)));
+                }));
   }
 
-  /** Whether a user has every right to these tables, or to create those that are not there. */
-  private static boolean mayChange(CatalogView catalog, Event.Caller user, List<EntryName> names) {
-    List<Write> writes = new ArrayList<>();
-    for (EntryName name : names) {
-      CatalogEntry entry = catalog.governing(name);
-      if (entry == null
-          && (name.catalog() != null
-              || catalog.byName(EntryName.ofSchema(name.schema())) == null)) {
-        return false;
-      }
-      writes.add(
-          entry == null
-              ? Write.create(name, EntryKind.TABLE, null, null)
-              : Write.commit(entry, List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)));
+  /** Whether a user has these rights to a table, or may create it if it is not there. */
+  private static boolean mayChange(
+      CatalogView catalog, Event.Caller user, EntryName name, List<Privilege> rights) {
+    CatalogEntry entry = catalog.governing(name);
+    if (entry == null
+        && (name.catalog() != null || catalog.byName(EntryName.ofSchema(name.schema())) == null)) {
+      return false;
     }
-    return catalog.rightsOf(user).denial(new Transaction(List.of(), writes, null)).isEmpty();
+    Write write =
+        entry == null
+            ? Write.create(name, EntryKind.TABLE, null, null)
+            : Write.commit(entry, rights);
+    return catalog
+        .rightsOf(user)
+        .denial(new Transaction(List.of(), List.of(write), null))
+        .isEmpty();
   }
 }
