@@ -20,7 +20,8 @@ Only the last option was built.
 A gateway sends `ALTER TABLE … EXECUTE upkeep` as the owner, and its planning decides from the table's own properties. Had the gateway written an `expire_snapshots` with the threshold that it had read,
 a table that was replaced meanwhile would have lost its history. The commit stage also reports a conflict if the retention has changed since the planning.
 
-The leader offers no table that has such a job, and gives all gateways the same submit key. A gateway looks at a changed table every 5 s, unless that would take over a tenth of a planner's time,
+The leader offers no table that has such a job, and gives all gateways the same submit key. That first had the table's version, so two gateways compacted a busy table at once, and the loser's conflict counted as a failure that stopped
+upkeep for an hour. The tester saw that in seven of nine busy tables. The key now names the table's last such job, and a conflict is no failure. A gateway looks at a changed table every 5 s, unless that would take over a tenth of a planner's time,
 and at a quiet one after pauses that double up to an hour.
 
 ## Whose jobs they are

@@ -1,15 +1,24 @@
 package dev.mayfly.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.statements.Launch;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.QueryOutput;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -81,10 +90,46 @@ class DeclaredUpkeepTest {
     }
     List<JobStatus> jobs = cluster.client().api().jobs();
     assertThat(jobs)
-        .filteredOn(job -> job.name().startsWith("upkeep of "))
+        .filteredOn(job -> job.name().matches("upkeep of web.(plain|joined|expired)"))
         .isNotEmpty()
         .allMatch(job -> job.analyst().equals("ana") && job.limits().priority() < 0)
         .noneMatch(job -> job.name().contains("plain"));
+  }
+
+  @Test
+  void upkeepGoesOnAfterACompactionHasGivenWayToAWriter() throws Exception {
+    Statements admin = new Statements(cluster.client());
+    admin.execute(
+        "CREATE TABLE web.busy (n INT) WITH (auto_optimize = true);"
+            + " INSERT INTO web.busy VALUES 1; INSERT INTO web.busy VALUES 2",
+        Session.DEFAULT);
+    String id =
+        cluster
+            .client()
+            .api()
+            .catalog()
+            .read(CatalogRequest.named(List.of(new EntryName("web", "busy"))))
+            .entries()
+            .stream()
+            .filter(each -> each.name().name().equals("busy"))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    Consumer<String> overtake =
+        _ ->
+            assertThatCode(() -> ana.run("UPDATE web.busy SET n = n + 1"))
+                .doesNotThrowAnyException();
+    var launch =
+        new Launch("tidy", "upkeep/" + id + "/0", null, new QueryOutput.Parquet(""), overtake);
+    var started =
+        (Outcome.Change)
+            admin.start("ALTER TABLE web.busy EXECUTE optimize", Session.DEFAULT, launch);
+    cluster.client().await(started.job().id());
+    assertThat(cluster.client().api().status(started.job().id()).needsANewPlan()).isTrue();
+
+    admin.execute("ALTER TABLE web.busy SET PROPERTIES snapshot_retention = '1s'", Session.DEFAULT);
+
+    awaitAtMost(1, "busy", "snapshots");
   }
 
   @Test
