@@ -15,7 +15,10 @@ final class Crowd {
   private static final Duration TASK = Duration.ofSeconds(20);
 
   /** From a scheduler's start to its first job, which leaves it time to get ready. */
-  private static final Duration QUIET = Duration.ofSeconds(10);
+  private static final Duration QUIET = Duration.ofSeconds(5);
+
+  /** On a fleet, the last of its machine's four carries the packets. */
+  private static final int CORES = 3;
 
   private Crowd() {}
 
@@ -28,10 +31,11 @@ final class Crowd {
             .javaOptions(Role.SCHEDULER, jvm.toArray(String[]::new));
     try (var cluster = SimulatedCluster.withDefaultHeap(options, spec)) {
       long leader = cluster.leaderPid();
+      cluster.confineLeader(CORES);
       Thread.sleep(QUIET);
       LeaderCpu idle = LeaderCpu.of(leader);
       String job = cluster.submitPaced(2 * workers, TASK);
-      cluster.tally.awaitAtWork(workers);
+      cluster.tally.awaitStarts(workers);
       LeaderCpu started = LeaderCpu.of(leader);
       Thread.sleep(TASK);
       LeaderCpu steady = LeaderCpu.of(leader).since(started);

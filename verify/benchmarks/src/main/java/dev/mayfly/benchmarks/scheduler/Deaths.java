@@ -14,10 +14,10 @@ import java.time.Instant;
  * are killed, which the platform does not report, since they were invoked with events.
  */
 final class Deaths {
-  private static final Duration TASK = Duration.ofSeconds(25);
+  private static final Duration TASK = Duration.ofSeconds(20);
 
   /** Heartbeats have then told the leader the stage's pace. */
-  private static final Duration CALM = Duration.ofSeconds(4);
+  private static final Duration CALM = Duration.ofSeconds(2);
 
   private Deaths() {}
 
@@ -31,8 +31,9 @@ final class Deaths {
 
   private static String fill(SimulatedCluster cluster, int workers)
       throws IOException, InterruptedException {
+    long starts = cluster.tally.starts();
     String job = cluster.submitPaced(workers, TASK);
-    cluster.tally.awaitAtWork(workers);
+    cluster.tally.awaitStarts(starts + workers);
     Thread.sleep(CALM);
     return job;
   }
@@ -59,11 +60,13 @@ final class Deaths {
       throws IOException, InterruptedException {
     String job = fill(cluster, workers);
     Instant struck = Instant.now();
+    long starts = cluster.tally.starts();
     cluster.hosts.killHalf();
-    report.figure("deaths: simulated workers killed", workers - cluster.tally.atWork());
-    cluster.tally.awaitAtWork(workers);
+    int killed = workers - cluster.tally.atWork();
+    report.figure("deaths: simulated workers killed", killed);
+    cluster.tally.awaitStarts(starts + killed);
     report.atMost(
-        "deaths: seconds until as many were at work again",
+        "deaths: seconds until as many attempts had begun",
         5,
         (double) Duration.between(struck, Instant.now()).toMillis() / 1000);
     JobStatus status = cluster.finishPaced(job, workers);

@@ -28,7 +28,7 @@ final class Launch {
             .schedulerOption("function", "a,b,c");
     try (var cluster = SimulatedCluster.likeLambda(options, spec)) {
       ProcessHandle leader = ProcessHandle.of(cluster.leaderPid()).orElseThrow();
-      confine(leader);
+      cluster.confineLeader(CORES);
       Thread.sleep(QUIET);
       for (String job : List.of("first job", "second job")) {
         Duration before = cpu(leader);
@@ -52,15 +52,6 @@ final class Launch {
         Thread.sleep(Duration.ofSeconds(2));
       }
     }
-  }
-
-  private static void confine(ProcessHandle process) throws IOException, InterruptedException {
-    // On a machine that lacks these cores it fails, and the leader keeps those that it has.
-    var _ =
-        new ProcessBuilder("taskset", "-a", "-p", "-c", "0-" + (CORES - 1), "" + process.pid())
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start()
-            .waitFor();
   }
 
   private static Duration cpu(ProcessHandle process) {

@@ -27,6 +27,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -153,6 +155,20 @@ public final class SimulatedCluster implements AutoCloseable {
   long leaderPid() throws IOException {
     return Objects.requireNonNull(
         bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid());
+  }
+
+  /** Leaves the leader the first few of the cores that it may use. */
+  void confineLeader(int cores) throws IOException, InterruptedException {
+    String pid = Long.toString(leaderPid());
+    Matcher allowed =
+        Pattern.compile("Cpus_allowed_list:\\s*(\\d+)")
+            .matcher(Files.readString(Path.of("/proc", pid, "status")));
+    int first = allowed.find() ? Integer.parseInt(allowed.group(1)) : 0;
+    var _ =
+        new ProcessBuilder("taskset", "-a", "-p", "-c", first + "-" + (first + cores - 1), pid)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor();
   }
 
   String submit(int tasks) throws IOException {

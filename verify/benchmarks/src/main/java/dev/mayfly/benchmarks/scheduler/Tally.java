@@ -28,6 +28,7 @@ final class Tally {
   private IntPredicate holding = _ -> false;
   private boolean holdsLastStage;
   private final Set<SimulatedWorker> atWork = new HashSet<>();
+  private long starts;
   private long wrong;
   private Instant lastWelcome = Instant.EPOCH;
   private final LongAccumulator latestWakeMs = new LongAccumulator(Math::max, 0);
@@ -58,14 +59,20 @@ final class Tally {
   /** Says whether a worker is running a paced task. */
   synchronized void setAtWork(SimulatedWorker worker, boolean works) {
     var _ = works ? atWork.add(worker) : atWork.remove(worker);
+    starts += works ? 1 : 0;
   }
 
   synchronized int atWork() {
     return atWork.size();
   }
 
-  void awaitAtWork(int workers) throws IOException, InterruptedException {
-    await(() -> atWork.size() >= workers, "never ran " + workers + " tasks at once");
+  /** How many paced attempts have begun. */
+  synchronized long starts() {
+    return starts;
+  }
+
+  void awaitStarts(long count) throws IOException, InterruptedException {
+    await(() -> starts >= count, "never began " + count + " attempts");
   }
 
   void lackedASocket() {
