@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +68,59 @@ class LeaseTest {
     workers.stream().skip(1).forEach(worker -> worker.dial(true));
     rig.passSeconds(15);
     assertThat(lost(job)).isEqualTo(1);
+  }
+
+  /** Half of a fleet whose workers have been at their tasks for a while. */
+  private List<ScriptedWorker> resetHalf(Rig large) {
+    List<ScriptedWorker> half = large.dial(200, 1).subList(0, 100);
+    large.passSeconds(3);
+    half.forEach(ScriptedWorker::reset);
+    return half;
+  }
+
+  @Test
+  void aMassOfResetsIsBackedUpAtOnceAndTheBackupsTakeOver() {
+    Rig large = new Rig(200);
+    String job = large.submit(ANA, stage(200));
+    resetHalf(large);
+    large.passSeconds(2);
+
+    List<ScriptedWorker> backups = large.dial(100, 1);
+
+    assertThat(backups).allMatch(worker -> worker.got(ToWorker.MessageCase.GRANT));
+    large.passSeconds(10);
+    assertThat(large.status(job).counts().grants()).isEqualTo(300);
+    assertThat(backups).noneMatch(worker -> worker.got(ToWorker.MessageCase.LEASE_LOST));
+  }
+
+  @Test
+  void thoseThatReturnKeepTheirLeases() {
+    Rig large = new Rig(200);
+    large.submit(ANA, stage(200));
+    List<ScriptedWorker> half = resetHalf(large);
+    large.passSeconds(2);
+    List<ScriptedWorker> backups = large.dial(100, 1);
+
+    half.forEach(worker -> worker.dial(true));
+    large.passSeconds(12);
+
+    assertThat(half).noneMatch(worker -> worker.got(ToWorker.MessageCase.LEASE_LOST));
+    assertThat(backups).allMatch(worker -> worker.got(ToWorker.MessageCase.LEASE_LOST));
+  }
+
+  @Test
+  void noMassOfWorkersIsInvokedWhileTheCrowdIsComingBack() {
+    Rig large = new Rig(200);
+    large.submit(ANA, stage(200));
+    List<ScriptedWorker> half = resetHalf(large);
+    long before = large.core.cluster().invoked();
+
+    for (ScriptedWorker worker : half) {
+      large.pass(Duration.ofMillis(half.indexOf(worker) % 2 * 100));
+      worker.dial(true);
+    }
+
+    assertThat(large.core.cluster().invoked() - before).isLessThan(half.size() / 2);
   }
 
   @Test

@@ -24,6 +24,9 @@ final class Billing {
   /** How much of the bill a change of leader can lose. */
   private static final long LOG_EVERY_MS = 500;
 
+  /** Looking for runs that are over visits all of them. */
+  private static final long PRUNE_EVERY_MS = 10_000;
+
   /** One run of an invocation. */
   private static final class Run {
     final long invokedAtMs;
@@ -64,6 +67,7 @@ final class Billing {
   private @Nullable String latestJob;
 
   private long loggedAtMs;
+  private long prunedAtMs;
 
   Billing(LeaderContext context) {
     this.context = context;
@@ -195,6 +199,10 @@ final class Billing {
     loggedAtMs = context.nowMs();
     meter.count();
     log();
+    if (context.since(prunedAtMs) < PRUNE_EVERY_MS) {
+      return;
+    }
+    prunedAtMs = context.nowMs();
     long tooOldMs =
         context.wallMs()
             - context.settings.workerLifetime().plus(context.settings.dialTimeout()).toMillis();

@@ -138,7 +138,7 @@ public final class Leader {
     room = new TaskRoom(context, placement);
     setbacks = new Setbacks(context, placement, hosts);
     Budgets budgets = new Budgets(context, hosts, setbacks);
-    Expiry expiry = new Expiry(context, budgets);
+    Expiry expiry = new Expiry(context, executors, placement, budgets);
     fleet = new Fleet(context, setbacks::hasUnexplainedLosses);
     workforce = new Workforce(context, executors, queue, placement, expiry, fleet);
     outlook = new Outlook(context, executors, queue, fleet, setbacks, chores, room, transactions);
@@ -236,7 +236,19 @@ public final class Leader {
       case Event.Vouch request -> inquiries.received(request);
       case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
     }
-    dispatch();
+    if (!isRoutine(event)) {
+      dispatch();
+    }
+  }
+
+  /** Nearly all events are the heartbeats of busy workers. What they change can wait for a tick. */
+  private boolean isRoutine(Event event) {
+    if (event instanceof Event.Received(long connection, FromWorker message)
+        && message.hasHeartbeat()) {
+      ExecutorProxy proxy = executors.byConnection(connection);
+      return proxy != null && proxy.worksFor() != null;
+    }
+    return false;
   }
 
   /** Work is wasted during a loss, since accepting it ends every unfinished job. */

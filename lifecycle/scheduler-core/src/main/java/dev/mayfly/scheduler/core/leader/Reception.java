@@ -71,7 +71,7 @@ record Reception(
     // It is dialling, so a reported end was that of another run of its invocation.
     proxy.reportEnd(null);
     expiry.endIfOverdue(proxy);
-    expiry.forget(proxy);
+    expiry.dialled(proxy);
     executors.attach(proxy, dial.connection(), dial.invocation());
     proxy.heard();
     proxy.reportTimeLeft(hello.getTimeLeftMs());

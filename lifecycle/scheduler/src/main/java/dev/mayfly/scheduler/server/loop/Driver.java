@@ -199,21 +199,29 @@ public final class Driver implements AutoCloseable {
         });
   }
 
-  /** Passes on a frame. The supplier is called exactly once, when its turn comes. */
-  public void received(long connection, Supplier<FromWorker> frame) {
-    loop.post(
-        () -> {
-          FromWorker message = frame.get();
-          if (leading == null || !leading.links().isOpen(connection)) {
-            return;
-          }
-          if (leading.proposals().hasRoomFor(message.getSerializedSize())) {
-            handle(new Event.Received(connection, message));
-          } else {
-            // The worker dials again, and repeats it.
-            leading.links().close(connection);
-          }
-        });
+  /**
+   * Passes on a frame. The supplier is called exactly once, when its turn comes. A heartbeat's
+   * comes with the next tick at the latest.
+   */
+  public void received(long connection, boolean heartbeat, Supplier<FromWorker> frame) {
+    Runnable step = () -> take(connection, frame.get());
+    if (heartbeat) {
+      loop.postForLater(step);
+    } else {
+      loop.post(step);
+    }
+  }
+
+  private void take(long connection, FromWorker message) {
+    if (leading == null || !leading.links().isOpen(connection)) {
+      return;
+    }
+    if (leading.proposals().hasRoomFor(message.getSerializedSize())) {
+      handle(new Event.Received(connection, message));
+    } else {
+      // The worker dials again, and repeats it.
+      leading.links().close(connection);
+    }
   }
 
   public void disconnected(long connection) {

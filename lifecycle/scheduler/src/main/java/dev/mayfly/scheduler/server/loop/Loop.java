@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -18,9 +19,10 @@ final class Loop implements AutoCloseable {
   /** Small enough that the first step's reply is not held back for long by the last. */
   private static final int BATCH = 512;
 
-  private record Posted(Runnable step, long atNanos) {}
+  private record Posted(Runnable step, boolean urgent, long atNanos) {}
 
   private final BlockingQueue<Posted> queue = new LinkedBlockingQueue<>(CAPACITY);
+  private final Semaphore wakes = new Semaphore(0);
   private final Queue<Runnable> ownSteps = new ArrayDeque<>();
   private final Metrics metrics;
   private final Runnable afterBatch;
@@ -46,12 +48,24 @@ final class Loop implements AutoCloseable {
    * Queues a step, and waits if the queue is full. Once the loop has stopped, steps are dropped.
    */
   void post(Runnable step) {
+    post(step, true);
+  }
+
+  /**
+   * As {@link #post(Runnable)}, and in the same order, but the step waits until another wakes the
+   * loop or a batch is full. To wake for each would cost several times as much as such a step.
+   */
+  void postForLater(Runnable step) {
+    post(step, false);
+  }
+
+  private void post(Runnable step, boolean urgent) {
     if (Thread.currentThread().equals(thread)) {
       // A future that was already complete calls back here, and the loop must not wait for itself.
       ownSteps.add(step);
       return;
     }
-    Posted posted = new Posted(step, System.nanoTime());
+    Posted posted = new Posted(step, urgent, System.nanoTime());
     boolean interrupted = false;
     boolean queued = queue.offer(posted);
     while (!queued && !stopped) {
@@ -61,6 +75,9 @@ final class Loop implements AutoCloseable {
         // Giving up could skip a committed entry.
         interrupted = true;
       }
+    }
+    if (urgent || queue.size() >= BATCH) {
+      wakes.release();
     }
     if (interrupted) {
       Thread.currentThread().interrupt();
@@ -79,9 +96,15 @@ final class Loop implements AutoCloseable {
     List<Posted> batch = new ArrayList<>(BATCH);
     try {
       while (!stopped) {
-        batch.add(queue.take());
-        queue.drainTo(batch, BATCH - 1);
-        metrics.loopWaited(System.nanoTime() - batch.getFirst().atNanos());
+        wakes.acquire();
+        wakes.drainPermits();
+        if (queue.drainTo(batch, BATCH) == BATCH) {
+          wakes.release();
+        }
+        batch.stream()
+            .filter(Posted::urgent)
+            .findFirst()
+            .ifPresent(first -> metrics.loopWaited(System.nanoTime() - first.atNanos()));
         batch.forEach(posted -> posted.step().run());
         batch.clear();
         do {

@@ -137,7 +137,7 @@ final class WorkerConnection extends SimpleChannelInboundHandler<FromWorker> imp
   private void passOn(FromWorker message) {
     heardAtNanos = System.nanoTime();
     switch (inbox.offer(message)) {
-      case ADDED -> services.driver().received(number, inbox::take);
+      case ADDED -> services.driver().received(number, message.hasHeartbeat(), inbox::take);
       case MERGED -> {}
       case FULL -> drop("flood");
     }

@@ -36,7 +36,7 @@ record Remedies(LeaderContext context, Recalls recalls, Placement placement) imp
         suspects.put(attempt, doubt);
       } else {
         stage.watch.lapses.ended(attempt, true);
-        if (!attempt.twinned()) {
+        if (!attempt.twinned() && !attempt.holder.lapsed()) {
           placement.cancelBackup(attempt.lease);
         }
       }

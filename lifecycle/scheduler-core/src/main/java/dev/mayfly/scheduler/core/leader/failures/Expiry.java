@@ -3,10 +3,14 @@ package dev.mayfly.scheduler.core.leader.failures;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.placement.Placement;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 
 /** Decides when a lease is overdue. It ends when the log says so. */
 public final class Expiry {
@@ -22,21 +26,47 @@ public final class Expiry {
   /** On a large fleet it is more, so that the leases of all its slots could end in this time. */
   private static final int SECONDS_TO_END_ALL = 4;
 
+  /**
+   * A crowd of at least so many, and this part of all workers, is backed up after the short grace.
+   */
+  private static final int LEAST_MASS = 8;
+
+  private static final int PART_OF_A_MASS = 20;
+
   private final LeaderContext context;
+  private final Executors executors;
+  private final Placement placement;
   private final Budgets budgets;
   private long endsLeft;
+  private boolean massDeath;
   private long tickedAtMs;
 
   /** Disconnected holders, each with the most that have been away together since it left. */
   private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
 
-  public Expiry(LeaderContext context, Budgets budgets) {
+  /** When those came back that have done so within the short grace. */
+  private final Queue<Long> returnsMs = new ArrayDeque<>();
+
+  public Expiry(LeaderContext context, Executors executors, Placement placement, Budgets budgets) {
+    this.executors = executors;
+    this.placement = placement;
     this.context = context;
     this.budgets = budgets;
   }
 
   public void reset(ExecutorProxy proxy) {
     crowds.put(proxy, crowds.size() + 1);
+  }
+
+  /** It is dialling in, whether or not it has been here before. */
+  public void dialled(ExecutorProxy proxy) {
+    LiveAttempt attempt = proxy.attempt();
+    if (crowds.remove(proxy) != null && attempt != null) {
+      returnsMs.add(context.nowMs());
+      if (proxy.lapsed()) {
+        placement.cancelBackup(attempt.lease);
+      }
+    }
   }
 
   public void forget(ExecutorProxy proxy) {
@@ -50,12 +80,36 @@ public final class Expiry {
     tickedAtMs = context.nowMs();
     // The first resets of a crowd get the same grace as its last.
     crowds.replaceAll((_, crowd) -> Math.max(crowd, crowds.size()));
+    while (!returnsMs.isEmpty() && context.since(returnsMs.element()) > GRACE_MS) {
+      returnsMs.remove();
+    }
+    // If hardly any are left, new ones could not dial in. If many return, the rest are in a queue.
+    massDeath =
+        crowds.size() >= Math.max(LEAST_MASS, executors.size() / PART_OF_A_MASS)
+            && executors.connected() * PART_OF_A_MASS >= crowds.size()
+            && returnsMs.size() * PART_OF_A_MASS < crowds.size();
   }
 
   /** Ends the proxy's lease if it is overdue and this tick has not ended too many. */
   public void check(ExecutorProxy proxy) {
     if (endsLeft > 0 && endIfOverdue(proxy)) {
       endsLeft--;
+    } else if (massDeath
+        && crowds.containsKey(proxy)
+        && context.since(proxy.disconnectedAtMs()) > GRACE_MS) {
+      backUp(proxy);
+    }
+  }
+
+  /** It keeps its lease for the crowd's grace, so it loses nothing if only the network failed. */
+  private void backUp(ExecutorProxy proxy) {
+    LiveAttempt attempt = proxy.attempt();
+    if (attempt != null
+        && attempt.running()
+        && !proxy.lapsed()
+        && placement.requestBackup(attempt.lease)) {
+      proxy.lapse();
+      placement.update(proxy);
     }
   }
 
