@@ -44,8 +44,8 @@ public final class Expiry {
   /** Disconnected holders, each with the most that have been away together since it left. */
   private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
 
-  /** When those came back that have done so within the short grace. */
-  private final Queue<Long> returnsMs = new ArrayDeque<>();
+  /** When workers dialled in, within the short grace. */
+  private final Queue<Long> dialsMs = new ArrayDeque<>();
 
   public Expiry(LeaderContext context, Executors executors, Placement placement, Budgets budgets) {
     this.executors = executors;
@@ -61,11 +61,9 @@ public final class Expiry {
   /** It is dialling in, whether or not it has been here before. */
   public void dialled(ExecutorProxy proxy) {
     LiveAttempt attempt = proxy.attempt();
-    if (crowds.remove(proxy) != null && attempt != null) {
-      returnsMs.add(context.nowMs());
-      if (proxy.lapsed()) {
-        placement.cancelBackup(attempt.lease);
-      }
+    dialsMs.add(context.nowMs());
+    if (crowds.remove(proxy) != null && attempt != null && proxy.lapsed()) {
+      placement.cancelBackup(attempt.lease);
     }
   }
 
@@ -80,14 +78,14 @@ public final class Expiry {
     tickedAtMs = context.nowMs();
     // The first resets of a crowd get the same grace as its last.
     crowds.replaceAll((_, crowd) -> Math.max(crowd, crowds.size()));
-    while (!returnsMs.isEmpty() && context.since(returnsMs.element()) > GRACE_MS) {
-      returnsMs.remove();
+    while (!dialsMs.isEmpty() && context.since(dialsMs.element()) > GRACE_MS) {
+      dialsMs.remove();
     }
-    // If hardly any are left, new ones could not dial in. If many return, the rest are in a queue.
+    // If hardly any are left, new ones could not dial in. While many dial, these may be in a queue.
     massDeath =
         crowds.size() >= Math.max(LEAST_MASS, executors.size() / PART_OF_A_MASS)
             && executors.connected() * PART_OF_A_MASS >= crowds.size()
-            && returnsMs.size() * PART_OF_A_MASS < crowds.size();
+            && dialsMs.size() * PART_OF_A_MASS < crowds.size();
   }
 
   /** Ends the proxy's lease if it is overdue and this tick has not ended too many. */
