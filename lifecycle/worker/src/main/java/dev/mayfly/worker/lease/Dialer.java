@@ -3,10 +3,12 @@ package dev.mayfly.worker.lease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the leader. Dials overlap, so a member that hangs delays the others only by a moment,
@@ -14,6 +16,10 @@ import java.util.random.RandomGenerator;
  */
 final class Dialer {
   private static final Duration HEAD_START = Duration.ofMillis(250);
+
+  /** For the very first dial. Its member led a moment ago, and may be taking in a whole fleet. */
+  private static final Duration FIRST_HEAD_START = Duration.ofSeconds(1);
+
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
   /** For a member that another has just named as the leader. */
@@ -48,6 +54,9 @@ final class Dialer {
   private Duration nextDialAt = Duration.ZERO;
   private int lastConnection;
 
+  /** The member that last welcomed this worker. */
+  private @Nullable Member leader;
+
   Dialer(List<String> addresses, RandomGenerator random, Consumer<Action> actions) {
     this.random = random;
     this.actions = actions;
@@ -71,7 +80,7 @@ final class Dialer {
         member.connection = ++lastConnection;
         member.dialledAt = now;
         member.due = now.plus(ANSWER_LIMIT);
-        nextDialAt = now.plus(HEAD_START);
+        nextDialAt = now.plus(lastConnection == 1 ? FIRST_HEAD_START : HEAD_START);
         members.remove(member);
         members.addLast(member);
         actions.accept(new Action.Dial(member.connection, member.address));
@@ -99,14 +108,14 @@ final class Dialer {
   }
 
   /**
-   * Tries {@code leader} next. If it is being dialled already, it may only be busy, so the others
-   * are asked less and less often, and that dial keeps its place in the leader's queue.
+   * Tries a member next. If it is being dialled already, it may only be busy, so the others are
+   * asked less and less often, and that dial keeps its place in the leader's queue.
    */
-  void prefer(String leader, Duration now) {
-    if (leader.isEmpty()) {
+  void prefer(String named, Duration now) {
+    if (named.isEmpty()) {
       return;
     }
-    Member member = member(leader);
+    Member member = member(named);
     putFirst(member);
     if (member.connection != NONE) {
       nextDialAt = now.plus(DurationMath.max(HEAD_START, now.minus(member.dialledAt)));
@@ -114,9 +123,24 @@ final class Dialer {
     }
   }
 
+  /** Starts a search among the others, while the connection to the leader stays open. */
+  void askAround(Duration now) {
+    Objects.requireNonNull(leader).due = DurationMath.NEVER;
+    nextDialAt = now;
+  }
+
+  boolean isLeader(String address) {
+    return leader != null && leader.address.equals(address);
+  }
+
+  void pauseUntil(Duration until) {
+    nextDialAt = until;
+  }
+
   /** Ends the search: keeps this connection, and drops the others. */
   void found(int connection) {
-    dialled(connection).ifPresent(this::putFirst);
+    leader = dialled(connection).orElse(leader);
+    putFirst(Objects.requireNonNull(leader));
     for (Member member : members) {
       if (member.connection != NONE && member.connection != connection) {
         actions.accept(new Action.Close(member.connection));
@@ -129,7 +153,10 @@ final class Dialer {
 
   /** Starts a new search with the last leader. The pause spreads workers that were cut together. */
   void restart(String problem, Duration now) {
-    members.getFirst().problem = problem;
+    Member last = Objects.requireNonNull(leader);
+    last.problem = problem;
+    last.due = Duration.ZERO;
+    putFirst(last);
     nextDialAt = now.plus(DurationMath.scale(HEAD_START, random.nextDouble()));
   }
 

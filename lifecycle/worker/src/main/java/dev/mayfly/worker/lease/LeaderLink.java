@@ -13,10 +13,13 @@ final class LeaderLink {
   private static final int DOWN = 0;
 
   /**
-   * How long a heartbeat may go unanswered. A leader that stands still for so long is usually being
-   * replaced, and at two periods the last workers found its successor after more than 3 s.
+   * A heartbeat may go unanswered for this many periods, or a third of a lease. After one, the
+   * worker asks the other members who leads. It keeps its connection meanwhile, since a leader that
+   * is only busy would be buried by the handshakes of its whole fleet.
    */
-  private static final double SILENT_PERIODS = 1.5;
+  private static final int SILENT_PERIODS = 3;
+
+  private static final double LEAST_SILENT_PERIODS = 1.5;
 
   private final Dialer dialer;
   private final RandomGenerator random;
@@ -27,7 +30,11 @@ final class LeaderLink {
   private Duration leaseTerm = Duration.ZERO;
   private Duration period = Duration.ofSeconds(1);
   private Duration heartbeatAt = DurationMath.NEVER;
-  private Duration silentAt = DurationMath.NEVER;
+
+  /** When the oldest heartbeat was sent after which nothing has come. */
+  private Duration silentSince = DurationMath.NEVER;
+
+  private boolean askingAround;
   private long sequence;
   private boolean receiving;
 
@@ -49,7 +56,11 @@ final class LeaderLink {
 
   /** Whether a connection is the leader's or still being tried. */
   boolean owns(int candidate) {
-    return isUp() ? candidate == connection : dialer.isDialling(candidate);
+    return isLeaders(candidate) || dialer.isDialling(candidate);
+  }
+
+  boolean isLeaders(int candidate) {
+    return isUp() && candidate == connection;
   }
 
   /** When the link went down, or {@link DurationMath#NEVER} while it is up. */
@@ -72,21 +83,29 @@ final class LeaderLink {
   }
 
   void welcomed(int leader, Welcome welcome, Duration now) {
+    if (isUp() && leader != connection) {
+      actions.accept(new Action.Close(connection));
+      stopWaiting(now);
+    }
     dialer.found(leader);
+    askingAround = false;
+    silentSince = DurationMath.NEVER;
     connection = leader;
     leaseTerm = Duration.ofMillis(welcome.getLeaseMs());
     period = Duration.ofMillis(Math.max(1, welcome.getHeartbeatMs()));
     heartbeatAt = now.plus(DurationMath.scale(period, random.nextDouble()));
   }
 
-  void heard() {
-    silentAt = DurationMath.NEVER;
-    receiving = false;
-  }
-
-  void heardAPart() {
-    heard();
-    receiving = true;
+  /** All or a part of a message has come. */
+  void heard(int from, boolean whole) {
+    if (isLeaders(from)) {
+      silentSince = DurationMath.NEVER;
+      receiving = !whole;
+      if (askingAround) {
+        askingAround = false;
+        dialer.found(connection);
+      }
+    }
   }
 
   void stopWaiting(Duration now) {
@@ -98,6 +117,14 @@ final class LeaderLink {
 
   void redirected(int from, String leader, Duration now) {
     closed(from, leader.isEmpty() ? "knows of no leader" : "says that " + leader + " leads", now);
+    if (isUp() && (leader.isEmpty() || dialer.isLeader(leader))) {
+      dialer.pauseUntil(now.plus(DurationMath.part(now.minus(silentSince), 2)));
+      return;
+    }
+    if (isUp()) {
+      closed(connection, "no longer leads", now);
+      dialer.tryOthersFirst(now);
+    }
     dialer.prefer(leader, now);
   }
 
@@ -105,14 +132,16 @@ final class LeaderLink {
     if (owns(which)) {
       lastSignAt = now;
     }
-    if (!isUp()) {
+    if (!isLeaders(which)) {
       dialer.failed(which, problem, now);
-    } else if (which == connection) {
+    } else {
       actions.accept(new Action.Close(connection));
       connection = DOWN;
       downSince = now;
       stopWaiting(now);
-      silentAt = DurationMath.NEVER;
+      silentSince = DurationMath.NEVER;
+      askingAround = false;
+      receiving = false;
       dialer.restart(problem, now);
     }
   }
@@ -131,7 +160,7 @@ final class LeaderLink {
   void heartbeat(Heartbeat.Builder heartbeat, Duration now) {
     heartbeatAt = now.plus(period);
     // Counted from a question, so that a pause of this process is not taken for the leader's.
-    silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS)));
+    silentSince = DurationMath.min(silentSince, now);
     askedAt = DurationMath.min(askedAt, now);
     heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000).setReceiving(receiving);
     roundTrip = Duration.ZERO;
@@ -139,16 +168,32 @@ final class LeaderLink {
   }
 
   void tick(Duration now) {
-    if (DurationMath.reached(now, silentAt)) {
+    if (DurationMath.reached(now, hangUpAt())) {
       closed(connection, "stopped answering heartbeats", now);
       dialer.tryOthersFirst(now);
     }
-    if (!isUp()) {
+    if (!askingAround && DurationMath.reached(now, silentSince.plus(period))) {
+      askingAround = true;
+      dialer.askAround(now);
+    }
+    if (!isUp() || askingAround) {
       dialer.tick(now);
     }
   }
 
+  private Duration hangUpAt() {
+    return silentSince.plus(
+        DurationMath.max(
+            DurationMath.scale(period, LEAST_SILENT_PERIODS),
+            DurationMath.min(
+                DurationMath.scale(period, SILENT_PERIODS), DurationMath.part(leaseTerm, 3))));
+  }
+
   Duration nextTick() {
-    return isUp() ? DurationMath.min(heartbeatAt, silentAt) : dialer.nextTick();
+    if (!isUp()) {
+      return dialer.nextTick();
+    }
+    Duration search = askingAround ? dialer.nextTick() : silentSince.plus(period);
+    return DurationMath.min(heartbeatAt, DurationMath.min(search, hangUpAt()));
   }
 }

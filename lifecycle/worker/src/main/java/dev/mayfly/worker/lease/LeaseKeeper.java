@@ -111,9 +111,7 @@ public final class LeaseKeeper {
 
   /** More of a scheduler's message has come. Answers to heartbeats queue behind a long one. */
   public void arriving(int connection) {
-    if (link.isUp() && link.owns(connection)) {
-      link.heardAPart();
-    }
+    link.heard(connection, false);
   }
 
   /** A scheduler sent a message. */
@@ -121,7 +119,7 @@ public final class LeaseKeeper {
     if (ended || !link.owns(connection)) {
       return;
     }
-    link.heard();
+    link.heard(connection, true);
     switch (message.getMessageCase()) {
       case WELCOME -> {
         link.welcomed(connection, message.getWelcome(), now);

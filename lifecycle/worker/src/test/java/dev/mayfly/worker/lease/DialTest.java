@@ -9,6 +9,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Welcome;
 import dev.mayfly.worker.lease.Action.Dial;
 import dev.mayfly.worker.lease.Action.End;
 import dev.mayfly.worker.lease.Action.Reason;
@@ -23,7 +24,7 @@ class DialTest {
   @Test
   void aMemberThatHangsDoesNotHoldUpTheOthers() {
     Rig rig = new Rig(LIFE, 1);
-    rig.pass(ofMillis(500));
+    rig.pass(ofMillis(1250));
     assertThat(rig.all(Dial.class)).extracting(Dial::address).containsExactly("a:1", "b:1", "c:1");
 
     rig.welcome();
@@ -61,11 +62,81 @@ class DialTest {
     Rig rig = Rig.working(LIFE, 1);
     rig.answersHeartbeats = false;
     assertThat(rig.await(Dial.class).address()).isEqualTo("b:1");
-    assertThat(rig.now).isBetween(ofMillis(1500), ofMillis(2750));
+    assertThat(rig.now).isBetween(ofMillis(1000), ofMillis(2000));
 
     rig.welcome();
     assertThat(rig.sent(FromWorker::hasHello).getLast().getHello().getLease().getToken()).isOne();
     assertThat(rig.all(Action.Stop.class)).isEmpty();
+  }
+
+  /** Its leader, on connection 1, has left a heartbeat unanswered for a second. */
+  private static Rig askingAround() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.receive(
+        ToWorker.newBuilder()
+            .setWelcome(Welcome.newBuilder().setHeartbeatMs(1000).setLeaseMs(10_000)));
+    rig.answersHeartbeats = false;
+    rig.await(Dial.class);
+    return rig;
+  }
+
+  private static void confirmTheLeaderFor(Rig rig, Duration time) {
+    Duration until = rig.now.plus(time);
+    for (int answered = 1; rig.now.compareTo(until) < 0; rig.pass(ofMillis(1))) {
+      if (answered < rig.all(Dial.class).size()) {
+        answered++;
+        redirect(rig, "a:1");
+      }
+    }
+  }
+
+  @Test
+  void keepsItsConnectionToALeaderThatIsOnlyBusy() {
+    Rig rig = askingAround();
+    confirmTheLeaderFor(rig, ofMillis(1900));
+
+    rig.connection = 1;
+    rig.answersHeartbeats = true;
+    rig.receive(ToWorker.newBuilder().setHeartbeatAck(HeartbeatAck.getDefaultInstance()));
+    rig.pass(ofSeconds(10));
+
+    assertThat(rig.all(Dial.class))
+        .extracting(Dial::address)
+        .containsExactly("a:1", "b:1", "c:1", "b:1");
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).doesNotContain(1);
+  }
+
+  @Test
+  void dialsTheSameLeaderAgainIfOnlyItsConnectionIsDead() {
+    Rig rig = askingAround();
+    confirmTheLeaderFor(rig, ofMillis(2100));
+
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).contains(1);
+    assertThat(rig.all(Dial.class).stream().skip(1)).extracting(Dial::address).contains("a:1");
+  }
+
+  @Test
+  void goesAtOnceToASuccessorThatAnotherMemberNames() {
+    Rig rig = askingAround();
+
+    redirect(rig, "c:1");
+
+    assertThat(rig.all(Dial.class).getLast().address()).isEqualTo("c:1");
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).contains(1);
+  }
+
+  @Test
+  void closesTheSilentConnectionOnceASuccessorWelcomesIt() {
+    Rig rig = askingAround();
+    rig.save(Saved.Sequel.FINISHES);
+
+    rig.welcome();
+
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).containsOnly(1);
+    assertThat(rig.all(Action.Send.class))
+        .filteredOn(send -> send.message().hasCommit())
+        .extracting(Action.Send::connection)
+        .containsExactly(1, 2);
   }
 
   @Test
@@ -98,7 +169,7 @@ class DialTest {
 
     assertThat(rig.sent(FromWorker::hasHeartbeat))
         .extracting(message -> message.getHeartbeat().getRoundTripMicros())
-        .containsExactly(0L, 30_000L, 0L, 1_500_000L);
+        .containsExactly(0L, 30_000L, 0L, 1_000_000L);
   }
 
   @Test
@@ -168,7 +239,7 @@ class DialTest {
         redirect(rig, "a:1");
       }
     }
-    assertThat(rig.all(Dial.class)).hasSizeBetween(5, 7);
+    assertThat(rig.all(Dial.class)).hasSize(3);
   }
 
   @Test
