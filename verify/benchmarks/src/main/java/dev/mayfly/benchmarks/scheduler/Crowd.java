@@ -4,10 +4,11 @@ import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.Role;
-import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A leader that has run no job takes in a whole fleet, which then works through its tasks. */
@@ -34,24 +35,22 @@ final class Crowd {
       cluster.confineLeader(CORES);
       Thread.sleep(QUIET);
       LeaderCpu idle = LeaderCpu.of(leader);
+      Instant began = Instant.now();
       String job = cluster.submitPaced(2 * workers, TASK);
-      cluster.tally.awaitStarts(workers);
+      List<Double> starts = new ArrayList<>();
+      for (double share : List.of(0.5, 0.9, 1.0)) {
+        cluster.tally.awaitStarts(Math.round(share * workers));
+        starts.add((double) Duration.between(began, Instant.now()).toMillis() / 1000);
+      }
       LeaderCpu started = LeaderCpu.of(leader);
+      Report.progress("Started in %s s, with %s", starts, started.since(idle));
       Thread.sleep(TASK);
       LeaderCpu steady = LeaderCpu.of(leader).since(started);
+      Report.progress("Then %s", steady);
       JobStatus status = cluster.finishPaced(job, 2 * workers);
 
-      List<Double> starts =
-          cluster.bed.client().api().attempts(job).stream()
-              .mapToLong(Attempt::startedAt)
-              .sorted()
-              .limit(workers)
-              .mapToObj(at -> (double) (at - status.submittedAt()) / 1000)
-              .toList();
       report.figure(
-          "crowd: seconds until 50%, 90% and all of the simulated workers have a task",
-          List.of(
-              Report.percentile(starts, 0.5), Report.percentile(starts, 0.9), starts.getLast()));
+          "crowd: seconds until 50%, 90% and all of the simulated workers have a task", starts);
       report.figure("crowd: the leader's CPU-seconds until then", started.since(idle).total());
       report.figure("crowd: those by thread", started.since(idle).byThreads());
       report.figure("crowd: its CPU-seconds in the next 20 s", steady.total());
