@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Has one of a profile's gateways plan a statement and submit it. It serves one statement. */
@@ -26,6 +29,9 @@ public final class PlanningGateways {
   /** A gateway answers within three seconds, if only to say that it is still at work. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
+  /** A gateway that takes longer over a greeting gets a rival. */
+  private static final Duration HEAD_START = Duration.ofMillis(200);
+
   private final Transport transport;
   private final List<URI> gateways;
   private volatile boolean mayHaveArrived;
@@ -38,12 +44,54 @@ public final class PlanningGateways {
 
   /** Asks one for nothing, so that the next request finds the code for HTTP and TLS loaded. */
   public void greet() throws IOException {
-    var _ = transport.send(gateways.getFirst(), Request.get("/v1/info"), SILENCE);
+    var _ = greet(gateways.getFirst());
+  }
+
+  private boolean greet(URI gateway) throws IOException {
+    return transport.send(gateway, Request.get("/v1/info"), SILENCE).succeeded();
+  }
+
+  /**
+   * Puts first the one that answers a greeting soonest. A request can't be raced in this way, since
+   * the slower gateway would carry it out too.
+   */
+  private List<URI> quickestFirst() {
+    if (gateways.size() < 2) {
+      return gateways;
+    }
+    BlockingQueue<Optional<URI>> answers = new LinkedBlockingQueue<>();
+    List<URI> order = new ArrayList<>(gateways);
+    try {
+      for (int asked = 0, failed = 0; failed < gateways.size(); ) {
+        if (asked < gateways.size()) {
+          URI next = gateways.get(asked++);
+          Thread.ofPlatform().daemon().start(() -> answers.add(ifItAnswers(next)));
+        }
+        Optional<URI> answer = answers.poll(HEAD_START.toMillis(), TimeUnit.MILLISECONDS);
+        if (answer != null && answer.isPresent()) {
+          order.remove(answer.get());
+          order.addFirst(answer.get());
+          break;
+        }
+        failed += answer == null ? 0 : 1;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return order;
+  }
+
+  private Optional<URI> ifItAnswers(URI gateway) {
+    try {
+      return greet(gateway) ? Optional.of(gateway) : Optional.empty();
+    } catch (IOException | RuntimeException e) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the answer of the first that can be reached, or nothing if it has none. */
   public Optional<byte[]> ask(byte[] request) {
-    for (URI gateway : gateways) {
+    for (URI gateway : quickestFirst()) {
       try {
         return askUntilDone(gateway, new Request("POST", ROUTE, request, Duration.ZERO));
       } catch (IOException e) {
@@ -79,7 +127,7 @@ public final class PlanningGateways {
           "Only a gateway reaches an attached catalog, and this profile lists none.");
     }
     String problem = "";
-    for (URI gateway : gateways) {
+    for (URI gateway : quickestFirst()) {
       try {
         Reply reply =
             transport.send(
