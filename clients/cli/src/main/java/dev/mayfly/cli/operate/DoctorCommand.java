@@ -93,6 +93,7 @@ public final class DoctorCommand extends ReportingCommand {
           check("worker JVM", probe::jvm);
         }
         check("functions", () -> functions(client.api().cluster().functions()));
+        check("sizes of worker", () -> WorkerSizes.of(client.api().cluster()));
       }
     }
     report(checks, List.of());
