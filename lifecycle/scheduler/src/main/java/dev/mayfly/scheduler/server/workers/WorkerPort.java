@@ -75,7 +75,10 @@ public final class WorkerPort implements AutoCloseable {
     this.options = options;
     this.services = services;
     door =
-        new Door(options.maxConnections(), () -> services.metrics().connectionDropped("too_many"));
+        new Door(
+            options.maxConnections(),
+            services.driver()::probe,
+            () -> services.metrics().connectionDropped("too_many"));
   }
 
   /**

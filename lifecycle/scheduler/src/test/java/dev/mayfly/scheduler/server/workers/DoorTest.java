@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +21,8 @@ class DoorTest {
 
   @Test
   void aCrowdWaitsOutsideUntilTheNetworkThreadsHaveHadATurn() {
-    EmbeddedChannel listener = new EmbeddedChannel(new Door(1000, turnedAway::incrementAndGet));
+    EmbeddedChannel listener =
+        new EmbeddedChannel(new Door(1000, Runnable::run, turnedAway::incrementAndGet));
     EmbeddedChannel first = dial(listener, Door.MOST_ENTERING - 1).getFirst();
     assertThat(listener.config().isAutoRead()).isTrue();
 
@@ -34,6 +36,22 @@ class DoorTest {
   }
 
   @Test
+  void andUntilTheLoopHasHadOne() {
+    List<Runnable> loop = new ArrayList<>();
+    EmbeddedChannel listener = new EmbeddedChannel(new Door(1000, loop::add, () -> {}));
+    EmbeddedChannel first = dial(listener, Door.MOST_ENTERING).getFirst();
+    first.advanceTimeBy(1, TimeUnit.SECONDS);
+    first.runPendingTasks();
+    listener.runPendingTasks();
+    assertThat(listener.config().isAutoRead()).isFalse();
+
+    loop.forEach(Runnable::run);
+    listener.runPendingTasks();
+
+    assertThat(listener.config().isAutoRead()).isTrue();
+  }
+
+  @Test
   void workersNeverTakeTheLastDescriptors() {
     assertThat(WorkerPort.mostConnections(32, 1 << 20, 32)).isEqualTo(1152);
     assertThat(WorkerPort.mostConnections(10_000, 20_000, 0)).isEqualTo(19_000);
@@ -42,7 +60,7 @@ class DoorTest {
 
   @Test
   void theLimitHoldsThoughNoNetworkThreadHasRun() {
-    Door door = new Door(3, turnedAway::incrementAndGet);
+    Door door = new Door(3, Runnable::run, turnedAway::incrementAndGet);
     EmbeddedChannel listener = new EmbeddedChannel(door);
     List<EmbeddedChannel> crowd = dial(listener, 5);
     assertThat(listener.inboundMessages()).containsExactlyElementsOf(crowd.subList(0, 3));
