@@ -116,7 +116,7 @@ class LeaseTest {
     long before = large.core.cluster().invoked();
 
     for (ScriptedWorker worker : half) {
-      large.pass(Duration.ofMillis(half.indexOf(worker) % 2 * 100));
+      large.pass(Duration.ofMillis(half.indexOf(worker) % 2 * 100L));
       worker.dial(true);
     }
 

@@ -62,7 +62,7 @@ class DialTest {
     Rig rig = Rig.working(LIFE, 1);
     rig.answersHeartbeats = false;
     assertThat(rig.await(Dial.class).address()).isEqualTo("b:1");
-    assertThat(rig.now).isBetween(ofMillis(1000), ofMillis(2000));
+    assertThat(rig.now).isBetween(ofSeconds(1), ofSeconds(2));
 
     rig.welcome();
     assertThat(rig.sent(FromWorker::hasHello).getLast().getHello().getLease().getToken()).isOne();
