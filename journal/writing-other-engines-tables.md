@@ -58,6 +58,7 @@ while Spark compacts.
 |---|---|---|---|---|
 | 1 | 128 of 128 | 120 of 120, and 14 of 120 | 64 | None |
 | 2, with pauses | 128 of 128 | 80 of 80, and 35 of 80 | 43 | None |
+| 3, with pauses, and manifests in Snappy | 128 of 128 | 80 of 80, and 55 of 80 | 55 | None |
 
 The first race had no pauses, and Spark hardly won. It does not plan again after a conflict, while Mayfly does. So **a
 busy Mayfly writer can starve Spark's updates of the same rows,** as a second Spark with a retry loop would.
@@ -66,7 +67,7 @@ Eleven rules were then broken on purpose, all at once, and the test that is mean
 
 ## What a tester found
 
-The tester was a model. All four were fixed before any release.
+The tester was a model. All were fixed. The last two also concern what 0.6.0 had: external Iceberg tables, and its own tables.
 
 | Find | Cause | Fix and test |
 |---|---|---|
@@ -74,6 +75,9 @@ The tester was a model. All four were fixed before any release.
 | `ADD COLUMN` in a transaction failed, on Mayfly's own tables | I gave a record that workers read a method that names Iceberg's library, which they load only later | `TravellingClassesTest` checks every such signature |
 | A `REVOKE` by a table's new name did nothing, and the grant returned with the old name | Entries go by name | It revokes on every entry with that UUID. `AttachedReadsTest.aRevokeFollowsARenamedTable` |
 | Manifests in Snappy could be neither read nor written | Avro's codec needs a native library | Mayfly reads them with the Snappy that it has for Parquet, and writes its own in gzip |
+| `--explain` of a `CREATE TABLE` created it | Planning creates it | It is refused. `AttachedWritesTest.anExplanationCreatesNoTable` |
+| The `--retry` of a file returned its old output although an earlier statement's Iceberg input had changed | It compared only the log's entries and plain files | It compares those tables' versions too. `AttachedWritesTest.aRetriedFileNotices…` |
+| A retry replaced rows that a roll-back had restored, once the undone snapshot had expired | It took the last surviving snapshot for the one that the first send saw | A shared table must still have that very snapshot, and an own table's log shows the roll-back. `NewerWorkTest.aRetryKeepsThemAlso…` |
 
 ## What was not done
 

@@ -29,6 +29,18 @@ public record TableCreation(AttachedChanges changes, Statement.CreateTable creat
   /** Lets a statement that is planned or sent again know the table that it has created. */
   private static final String CREATED_BY = "mayfly.created-by";
 
+  /** Refuses such a statement where it is only to be planned. */
+  public static void refuseToExplain(Statement statement) {
+    if (statement instanceof Statement.CreateTable create && create.target().name().isAttached()) {
+      throw create
+          .target()
+          .place()
+          .error(
+              Code.NOT_SUPPORTED,
+              "CREATE TABLE in an attached catalog has no stages, and can't be explained");
+    }
+  }
+
   /** The statement's properties that every table can have. */
   public List<Statement.Property> properties() {
     return create.properties().stream()

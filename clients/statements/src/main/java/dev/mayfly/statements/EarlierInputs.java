@@ -103,8 +103,12 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
     }
     StoreCatalog found = catalog.storage().aside();
     for (Read read : source.reads()) {
-      catalog.entry(read).filter(entry -> !isWritten(entry.name())).ifPresent(found::willRead);
+      catalog
+          .entry(read)
+          .filter(entry -> entry.name().catalog() == null && !isWritten(entry.name()))
+          .ifPresent(found::willRead);
     }
+    catalog.outsideVersions(this::isWritten).forEach(version -> found.willRead(List.of(version)));
     for (Plan.Scan scan : Planner.scansOf(source.rows())) {
       if (scan.index() == null) {
         Plan rows =

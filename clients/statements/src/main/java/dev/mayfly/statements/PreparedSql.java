@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.catalogs.TableCreation;
 import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.catalogs.reading.RowShelf;
 import dev.mayfly.catalogs.reading.SystemTables;
@@ -143,12 +144,13 @@ public final class PreparedSql {
   }
 
   /**
-   * Plans its job.
+   * Plans its job, and changes nothing.
    *
    * @param write how a query's rows are written
    */
   public PlannedTransaction plan(StoreCatalog storage, Function<Plan, Output> write)
       throws IOException {
+    TableCreation.refuseToExplain(script.statement());
     return changeType().isPresent()
         ? plan(storage, commitKey(), EarlierTry.NONE, _ -> {})
         : planningAt(file.received()).run(storage, catalog -> plannerIn(catalog).query(write));

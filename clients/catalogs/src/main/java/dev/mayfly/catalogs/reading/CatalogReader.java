@@ -49,6 +49,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -283,6 +284,16 @@ public final class CatalogReader implements CatalogSource {
       storage.willRead(List.of(Row.of(files.location(), table.version())));
     }
     return listsColumns ? table.withColumns(external.schema()) : table;
+  }
+
+  /** The versions of the other engines' tables that it has opened, but for some attached ones. */
+  public List<Row> outsideVersions(Predicate<EntryName> leftOut) {
+    return outsideTables.entrySet().stream()
+        .filter(each -> !(each.getKey().getFirst() instanceof EntryName name && leftOut.test(name)))
+        .map(each -> each.getValue().version())
+        .sorted()
+        .map(Row::of)
+        .toList();
   }
 
   /** One outside catalog that is down must not fail a listing of every table's columns. */

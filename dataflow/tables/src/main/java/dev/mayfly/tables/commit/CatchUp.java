@@ -70,7 +70,8 @@ record CatchUp(Commit commit, NextHead next) {
         && spared.version() != next.baseVersion()
         && !uses.stream()
             .map(each -> each.erased(next))
-            .allMatch(files -> files.isEmpty() || SameRows.in(files, spared.version()))) {
+            .allMatch(
+                files -> files.isEmpty() || SameRows.in(files, spared.version(), next.start()))) {
       throw new BadInputException(spared.refusal());
     }
   }

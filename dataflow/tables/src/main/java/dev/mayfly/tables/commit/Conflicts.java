@@ -70,21 +70,26 @@ final class Conflicts {
   }
 
   /**
-   * Whether the last rows that the table had been given by a version are no longer in its line. A
-   * roll-back makes no snapshot, so nothing else shows it.
+   * Whether the last rows that the table had been given by a version may no longer be in its line.
+   * A roll-back makes no snapshot, and what it has undone may have expired.
    */
   static boolean wentBackFrom(long version, TableMetadata head, FileIO storage) {
     TableMetadata whole = History.whole(head, storage);
-    return whole.snapshots().stream()
-        .filter(snapshot -> versionOf(snapshot, storage) <= version)
-        .max(Comparator.comparingLong(Snapshot::sequenceNumber))
-        .filter(
-            last ->
-                since(
-                        snapshot -> snapshot != null && snapshot.snapshotId() == last.snapshotId(),
-                        whole)
-                    .isEmpty())
-        .isPresent();
+    Snapshot last =
+        whole.snapshots().stream()
+            .filter(snapshot -> versionOf(snapshot, storage) <= version)
+            .max(Comparator.comparingLong(Snapshot::sequenceNumber))
+            .orElse(null);
+    if (last == null) {
+      return false;
+    }
+    boolean mayLackALaterOne =
+        storage instanceof SharedStorage
+            ? last.sequenceNumber() < version
+            : SameRows.wasRolledBackTo(last, whole);
+    return mayLackALaterOne
+        || since(snapshot -> snapshot != null && snapshot.snapshotId() == last.snapshotId(), whole)
+            .isEmpty();
   }
 
   private static long versionOf(Snapshot snapshot, FileIO storage) {

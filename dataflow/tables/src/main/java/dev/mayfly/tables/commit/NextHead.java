@@ -107,6 +107,11 @@ final class NextHead {
     return earliestMs;
   }
 
+  /** The table as its base has it. */
+  TableMetadata start() {
+    return start;
+  }
+
   /** The table as it is so far. */
   TableMetadata table() {
     return draft.current();

@@ -28,16 +28,18 @@ public final class SameRows {
   /**
    * Whether no rows of some files have changed since a version. If a roll-back or an expiry hides
    * that, it is enough that there are none to lose.
+   *
+   * @param stored the table's head, with the log of its snapshots that a draft lacks
    */
-  public static boolean in(FileChoice files, long version) {
+  public static boolean in(FileChoice files, long version, TableMetadata stored) {
     return Conflicts.afterVersion(version, files.table(), files.storage())
-        .filter(_ -> !Conflicts.wentBackFrom(version, files.table(), files.storage()))
+        .filter(_ -> !Conflicts.wentBackFrom(version, stored, files.storage()))
         .map(since -> !since.touch(files))
         .orElseGet(() -> files.in(files.table().currentSnapshot(), TableFile::key).isEmpty());
   }
 
   /** A roll-back records no version, so any may be the newer work. */
-  private static boolean wasRolledBackTo(Snapshot snapshot, TableMetadata whole) {
+  static boolean wasRolledBackTo(Snapshot snapshot, TableMetadata whole) {
     return whole.snapshotLog().stream()
         .anyMatch(
             entry ->

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
@@ -322,25 +323,63 @@ class AttachedWritesTest {
   @Test
   void aRetryOfASendThatFailedInPlanningUndoesNoRollBackAndNoOtherTable() throws Exception {
     String overwrite = "INSERT OVERWRITE lake.db.%s SELECT n, 'a', 'ours' FROM arrives_late";
-    for (String name : List.of("rolled", "swapped", "rebuilt")) {
+    for (String name : List.of("rolled", "expired", "swapped", "rebuilt")) {
       create(name, BY_PART, "copy-on-write");
       other.append(name, "1|a|" + name);
     }
-    long first = other.table("rolled").currentSnapshot().snapshotId();
     other.delete("rolled", "id = 1");
-    for (String name : List.of("rolled", "swapped")) {
+    other.delete("expired", "id = 1");
+    for (String name : List.of("rolled", "expired", "swapped")) {
       sql.withKey(name).assertRefused(overwrite.formatted(name), "does not exist");
     }
-    other.table("rolled").manageSnapshots().rollbackTo(first).commit();
+    var _ = undoTheLast("rolled");
+    long undone = undoTheLast("expired");
+    other.table("expired").expireSnapshots().expireSnapshotId(undone).commit();
     server.catalog().dropTable(TableIdentifier.of("db", "swapped"), false);
     server
         .catalog()
         .renameTable(TableIdentifier.of("db", "rebuilt"), TableIdentifier.of("db", "swapped"));
     sql.run("CREATE TABLE arrives_late AS SELECT 2 AS n");
 
-    for (String name : List.of("rolled", "swapped")) {
+    for (String name : List.of("rolled", "expired", "swapped")) {
       sql.withKey(name).assertRefused(overwrite.formatted(name), name + " has been written");
     }
+  }
+
+  private static long undoTheLast(String name) {
+    Table table = other.table(name);
+    Snapshot last = table.currentSnapshot();
+    table.manageSnapshots().rollbackTo(last.parentId()).commit();
+    return last.snapshotId();
+  }
+
+  @Test
+  void aRetriedFileNoticesThatAnAttachedInputHasChanged() throws Exception {
+    create("input", BY_PART, "copy-on-write");
+    other.append("input", "1|a|x");
+    sql.run("CREATE TABLE copied (id bigint)");
+    List<String> send =
+        List.of(
+            "sql",
+            "INSERT INTO own.copied SELECT id FROM lake.db.input; SELECT * FROM own.copied",
+            "--output=copied",
+            "--key=copied",
+            "--retry");
+    Command.run(cluster.folder(), send.subList(0, 4).toArray()).assertSucceeded();
+    sql.run("GRANT SELECT ON lake.db.input TO somebody");
+    Command.run(cluster.folder(), send.toArray()).assertSucceeded();
+
+    other.append("input", "2|a|late");
+
+    Command.run(cluster.folder(), send.toArray()).assertFailedWith("changed");
+  }
+
+  @Test
+  void anExplanationCreatesNoTable() throws Exception {
+    Command.run(cluster.folder(), "sql", "CREATE TABLE lake.db.explained (id int)", "--explain")
+        .assertFailedWith("can't be explained");
+
+    assertThat(server.catalog().tableExists(TableIdentifier.of("db", "explained"))).isFalse();
   }
 
   @Test

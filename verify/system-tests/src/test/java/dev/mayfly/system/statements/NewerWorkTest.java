@@ -117,6 +117,19 @@ class NewerWorkTest {
   }
 
   @Test
+  void aRetryKeepsThemAlsoOnceTheUndoneSnapshotHasExpired() throws IOException {
+    Analyst sql = withTables();
+    String snapshot = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    sql.run("DELETE FROM t WHERE day = 4");
+    failedAndMended(sql.withKey("undone"), "INSERT OVERWRITE t ROWS");
+    sql.run("ALTER TABLE t EXECUTE rollback_to_snapshot(snapshot_id => " + snapshot + ")");
+    sql.run("ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')");
+
+    sql.withKey("undone").assertRefused("INSERT OVERWRITE t " + ROWS, ".t has been written since");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("0");
+  }
+
+  @Test
   void aResumedOverwriteGoesOnBesideNewerRowsOfAnotherPartition() throws IOException {
     Analyst sql = withTables();
     String job = failedAndMended(sql, "INSERT OVERWRITE t ROWS");
