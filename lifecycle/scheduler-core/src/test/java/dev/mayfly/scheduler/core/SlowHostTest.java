@@ -50,6 +50,21 @@ class SlowHostTest {
   }
 
   @Test
+  void soDoesItIfThatHostKeepsItsWorkersWaitingForACore() {
+    rig.submit(ANA, scan(WORKERS), stage(14, 0));
+    dial();
+    slow.forEach(each -> each.cores = 0.3);
+    for (int second = 0; second < 12; second++) {
+      slow.forEach(each -> each.starvedMs += 600);
+      rig.passSeconds(1);
+    }
+
+    rig.workers.forEach(ScriptedWorker::finish);
+
+    assertThat(sound).filteredOn(each -> each.working).hasSize(14);
+  }
+
+  @Test
   void itsIdleWorkersAreLetGoFirstAlthoughTheyFinishedLast() {
     rig.submit(ANA, scan(WORKERS));
     dial();

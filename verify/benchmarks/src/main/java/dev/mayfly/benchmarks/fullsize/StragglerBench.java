@@ -71,6 +71,15 @@ public final class StragglerBench implements Callable<Integer> {
       description = "Instead of single faults, make this many runs under --faults.")
   private int runs;
 
+  @Option(
+      names = "--mishaps",
+      split = ",",
+      description = "Instead of single faults, any of slow_host and half_killed.")
+  private List<Mishap> mishaps = List.of();
+
+  @Option(names = "--hosts", description = "Default: ${DEFAULT-VALUE}.")
+  private int hosts = 1;
+
   @Option(names = "--faults", description = "Default: 5%%.")
   private String faults = "5%";
 
@@ -94,6 +103,7 @@ public final class StragglerBench implements Callable<Integer> {
     Analyst.prepare();
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
+            .hosts(hosts)
             .workers(workers)
             .platformOption("workers", "" + (workers + Math.ceilDiv(workers, 10)));
     try (FrontedBed fronted = new FrontedBed(options, spec, null, Throttle.NONE)) {
@@ -141,6 +151,10 @@ public final class StragglerBench implements Callable<Integer> {
       underRandomFaults(bed, clicks, answer, calm, report);
       return;
     }
+    if (!mishaps.isEmpty()) {
+      underMishaps(bed, clicks, answer, calm, report);
+      return;
+    }
     SplittableRandom random = new SplittableRandom(options.seed());
     for (Ambush.Phase phase : phases) {
       for (FaultKind kind : kinds) {
@@ -152,6 +166,18 @@ public final class StragglerBench implements Callable<Integer> {
             clicks.format() == Format.CSV_GZ || phase == Ambush.Phase.MERGE ? 3 + 15 : 10,
             hit.seconds() - calm.seconds());
       }
+    }
+  }
+
+  private void underMishaps(
+      Testbed bed, ClickFiles clicks, Totals answer, Timeline calm, Report report)
+      throws IOException, InterruptedException {
+    for (Mishap mishap : mishaps) {
+      String name = mishap.name().toLowerCase(Locale.ROOT);
+      Timeline hit = run(bed, clicks, answer, name, job -> mishap.strike(bed, job, scan));
+      String label = clicks.format() + ", " + name;
+      report.figure(label + ", seconds added", hit.seconds() - calm.seconds());
+      report.figure(label + ", seconds of unsaved work", Mishap.unsavedSeconds(hit));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.core.leader.ending;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.HostSpeeds;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
-import java.util.OptionalDouble;
+import java.util.Optional;
 
 /**
  * Empties slow hosts before a stage ends. Until then they are as useful as their speed. The figures
@@ -34,9 +34,9 @@ record SlowHosts(Placement placement) {
   /** Learns from a stage's attempts, and keeps its last pieces and merges off the slowest hosts. */
   void review(Forecast stage) {
     for (LiveAttempt attempt : stage.inView) {
-      OptionalDouble slowness = stage.pace.slownessOf(attempt.effort);
+      Optional<Double> slowness = stage.pace.slownessOf(attempt);
       if (slowness.isPresent() && attempt.effort.takeNews()) {
-        placement.speeds.measured(attempt.holder.host(), slowness.getAsDouble());
+        placement.speeds.measured(attempt.holder.host(), slowness.get());
       }
     }
     if (stage.lastWave

@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** What is usual for the attempts of one stage, to judge each of them by. */
 final class StagePace {
@@ -37,14 +38,35 @@ final class StagePace {
     }
   }
 
+  /**
+   * The time that a unit of progress has lately taken. Where links set the pace, only the time on a
+   * core, or in its queue, shows that a host would be slow to compute.
+   */
+  private record Effort(double elapsed, double computing, double withQueuing) {
+    static Optional<Effort> of(LiveAttempt attempt) {
+      RecentEffort recent = attempt.effort;
+      double ms = 1 / recent.progressPerMs();
+      return recent.progressPerMs() > 0
+          ? Optional.of(new Effort(ms, ms * recent.cores(), ms * recent.wantedCores()))
+          : Optional.empty();
+    }
+
+    double against(Effort usual) {
+      double byCores =
+          usual.computing > 0
+              ? Math.max(computing / usual.computing, withQueuing / usual.withQueuing)
+              : 0;
+      return Math.max(elapsed / usual.elapsed, byCores);
+    }
+  }
+
   private final Deque<Sample> finished = new ArrayDeque<>();
   private final int slots;
   private Headway.Pace pace = new Headway.Pace(0, 0);
   private long lagMs;
   private long silenceMs;
   private long overheadMs;
-  private double recentProgressPerMs;
-  private double recentCoresForProgress;
+  private @Nullable Effort effort;
 
   StagePace(int slots) {
     this.slots = slots;
@@ -87,30 +109,20 @@ final class StagePace {
 
   /** The last few of a stage are its slowest, so they don't replace what more have shown. */
   private void learnEffort(List<LiveAttempt> running) {
-    List<RecentEffort> efforts =
-        running.stream().map(each -> each.effort).filter(each -> each.progressPerMs() > 0).toList();
+    List<Effort> efforts = running.stream().flatMap(each -> Effort.of(each).stream()).toList();
     if (efforts.size() >= Math.max(FEWEST_TO_COMPARE, Math.min(slots, Roster.SAMPLE) / 4)) {
-      recentProgressPerMs =
-          quantile(efforts.stream().mapToDouble(RecentEffort::progressPerMs), 0.5);
-      recentCoresForProgress =
-          quantile(efforts.stream().mapToDouble(each -> each.cores() / each.progressPerMs()), 0.5);
+      effort =
+          new Effort(
+              quantile(efforts.stream().mapToDouble(Effort::elapsed), 0.5),
+              quantile(efforts.stream().mapToDouble(Effort::computing), 0.5),
+              quantile(efforts.stream().mapToDouble(Effort::withQueuing), 0.5));
     }
   }
 
-  /**
-   * How many times as long as is usual an attempt has lately taken, if that is known. Where links
-   * set the pace, only its processor's time shows that it would be slow to compute.
-   */
-  OptionalDouble slownessOf(RecentEffort effort) {
-    if (effort.progressPerMs() <= 0 || recentProgressPerMs <= 0) {
-      return OptionalDouble.empty();
-    }
-    double byClock = recentProgressPerMs / effort.progressPerMs();
-    double byCores =
-        recentCoresForProgress > 0
-            ? effort.cores() / effort.progressPerMs() / recentCoresForProgress
-            : 0;
-    return OptionalDouble.of(Math.max(byClock, byCores));
+  /** How many times as long as is usual an attempt has lately taken, if that is known. */
+  Optional<Double> slownessOf(LiveAttempt attempt) {
+    Effort usual = effort;
+    return usual == null ? Optional.empty() : Effort.of(attempt).map(own -> own.against(usual));
   }
 
   /**

@@ -11,14 +11,15 @@ public final class RecentEffort {
   /** Longer than a checkpoint's pause and the catching up after it. */
   private static final long WINDOW_MS = 6000;
 
-  private record Sample(long atMs, long processorMs, long position, long progress) {}
+  private record Sample(
+      long atMs, long processorMs, long starvedMs, long position, long progress) {}
 
   private final long startedAtMs;
   private @Nullable Sample opening;
   private @Nullable Sample first;
-  private long starvedAtFirstMs;
   private double busy = Double.NaN;
   private double cores;
+  private double starved;
   private long positionsPerSecond;
   private double progressPerMs;
   private boolean isNew;
@@ -30,13 +31,16 @@ public final class RecentEffort {
   void observe(Heartbeat heartbeat, long nowMs) {
     Sample now =
         new Sample(
-            nowMs, heartbeat.getProcessorMs(), heartbeat.getPosition(), heartbeat.getProgress());
+            nowMs,
+            heartbeat.getProcessorMs(),
+            heartbeat.getStarvedMs(),
+            heartbeat.getPosition(),
+            heartbeat.getProgress());
     if (first == null) {
       first = now;
-      starvedAtFirstMs = heartbeat.getStarvedMs();
     } else if (nowMs > first.atMs()) {
       long ranMs = now.processorMs() - first.processorMs();
-      long starvedMs = heartbeat.getStarvedMs() - starvedAtFirstMs;
+      long starvedMs = now.starvedMs() - first.starvedMs();
       busy = (double) (ranMs + starvedMs) / (double) (nowMs - first.atMs());
     }
     if (opening == null) {
@@ -46,6 +50,7 @@ public final class RecentEffort {
       cores = (double) (now.processorMs() - opening.processorMs()) / (double) elapsedMs;
       positionsPerSecond =
           (long) (1000.0 * (double) (now.position() - opening.position()) / (double) elapsedMs);
+      starved = (double) (now.starvedMs() - opening.starvedMs()) / (double) elapsedMs;
       progressPerMs = (double) (now.progress() - opening.progress()) / (double) elapsedMs;
       opening = now;
       isNew = true;
@@ -55,6 +60,11 @@ public final class RecentEffort {
   /** Zero until it has been watched for long enough. */
   public double cores() {
     return cores;
+  }
+
+  /** The cores that it has used, and those that it has waited for. */
+  public double wantedCores() {
+    return cores + starved;
   }
 
   /** The part of its life in which it had a core or waited for one. At first it is NaN. */
