@@ -65,6 +65,19 @@ class SlowHostTest {
   }
 
   @Test
+  void aShortStageThatNeededItRunsItsTasksAgainOnTheWorkersThatFinish() {
+    rig.submit(ANA, scan(WORKERS), stage(WORKERS, 0));
+    dial();
+    rig.passSeconds(12);
+    rig.workers.forEach(ScriptedWorker::finish);
+
+    sound.forEach(ScriptedWorker::finish);
+    rig.pass(Duration.ofMillis(900));
+
+    assertThat(sound).filteredOn(each -> each.working && each.grant.getBackup()).hasSize(2);
+  }
+
+  @Test
   void itsIdleWorkersAreLetGoFirstAlthoughTheyFinishedLast() {
     rig.submit(ANA, scan(WORKERS));
     dial();

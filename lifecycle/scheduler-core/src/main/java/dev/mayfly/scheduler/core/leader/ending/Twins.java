@@ -4,6 +4,7 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.placement.HostSpeeds;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
@@ -83,16 +84,21 @@ record Twins(
   }
 
   /**
-   * A short task is over before heartbeats could show its pace, so only its age says that it is
-   * slow. The others have finished with the store, and have left warm workers.
+   * A short task is over before heartbeats could show its pace, so only its age and its host say
+   * that it is slow. The others have finished with the store, and have left warm workers.
    */
   private Option againstASlowWorker(LiveAttempt holder, Forecast stage, double seconds) {
     boolean awaited = stage.job.neededAt(stage.stage) < seconds;
+    double slowness = placement.speeds.slowness(holder.holder.host());
+    double spared =
+        slowness < HostSpeeds.SLOW
+            ? SPARED_PART / stage.stage.taskCount()
+            : (slowness - 1) / stage.running;
     return new Option(
         Action.TWIN,
         Reason.OUTLASTS_ITS_PEERS,
         holder.lease.task(),
-        awaited ? SPARED_PART * seconds / stage.stage.taskCount() : 0,
+        awaited ? spared * seconds : 0,
         seconds,
         () -> start(holder));
   }
