@@ -60,11 +60,17 @@ record Twins(
       }
       if (age < seconds) {
         options.accept(againstAFault(holder, stage, seconds, age));
-      } else if (age > OVERDUE * seconds
-          && 2 * stage.stage.finishedCount() >= stage.stage.taskCount()) {
+      } else if (age > OVERDUE * seconds && leavesTheStoreIdle(stage.stage)) {
         options.accept(againstASlowWorker(holder, stage, seconds));
       }
     }
+  }
+
+  /** Merges, and the stage whose segments they read, keep the store busy to their end. */
+  private static boolean leavesTheStoreIdle(Stage stage) {
+    return stage.merges() == null
+        && !stage.spec().hasMerges()
+        && 2 * stage.finishedCount() >= stage.taskCount();
   }
 
   private Option againstAFault(LiveAttempt holder, Forecast stage, double seconds, double age) {
