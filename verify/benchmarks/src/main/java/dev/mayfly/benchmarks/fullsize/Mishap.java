@@ -7,32 +7,41 @@ import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.scheduler.api.Attempt;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** What strikes many workers of a job at once. */
 enum Mishap {
-  /** One host's workers run for a quarter of the time, which is enough to keep a slow link full. */
+  /** One host's workers share a single core with other tenants, which never rest. */
   SLOW_HOST {
     @Override
     void strike(Testbed bed, String job, Duration scan) throws IOException, InterruptedException {
-      bed.platform().changeProfile(Map.of("slowSpeed", 0.25));
-      String host = null;
-      Set<String> slowed = new HashSet<>();
-      while (bed.client().api().status(job).endedAt() == 0) {
-        for (InvocationView run : working(bed)) {
-          host = host == null ? run.host() : host;
-          if (run.host().equals(host) && slowed.add(run.id())) {
-            bed.platform()
-                .inject(Injection.into(run.sandbox(), FaultKind.SLOW).lasting(LONGER_THAN_A_JOB));
-          }
+      String core = firstCore();
+      List<Process> tenants = new ArrayList<>();
+      try {
+        while (tenants.size() < TENANTS) {
+          tenants.add(quietly("taskset", "-c", core, "setpriv", "--pdeathsig", "KILL", "yes"));
         }
-        Thread.sleep(POLL);
+        String host = null;
+        Set<Long> pinned = new HashSet<>();
+        while (bed.client().api().status(job).endedAt() == 0) {
+          for (InvocationView run : working(bed)) {
+            host = host == null ? run.host() : host;
+            if (run.host().equals(host) && pinned.add(run.pid())) {
+              quietly("taskset", "-apc", core, Long.toString(run.pid())).waitFor();
+            }
+          }
+          Thread.sleep(POLL);
+        }
+        Report.progress("slowed %d workers on %s", pinned.size(), host);
+      } finally {
+        tenants.forEach(Process::destroy);
       }
-      Report.progress("slowed %d workers on %s", slowed.size(), host);
     }
   },
 
@@ -49,11 +58,27 @@ enum Mishap {
   };
 
   private static final Duration POLL = Duration.ofMillis(250);
-  private static final Duration LONGER_THAN_A_JOB = Duration.ofMinutes(5);
+  private static final int TENANTS = 2;
 
   /** Takes the time of a scan at the links' speed. */
   abstract void strike(Testbed bed, String job, Duration scan)
       throws IOException, InterruptedException;
+
+  /** Of those that this process may use. */
+  private static String firstCore() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("Cpus_allowed_list:"))
+        .map(line -> line.replaceFirst("\\D+(\\d+).*", "$1"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Process quietly(String... command) throws IOException {
+    return new ProcessBuilder(command)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
 
   private static List<InvocationView> working(Testbed bed) throws IOException {
     return bed.platform().invocations().stream().filter(InvocationView::working).toList();
