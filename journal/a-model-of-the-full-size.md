@@ -25,6 +25,8 @@ busy machine. Half of that is the real leader, and mostly its tick.
 
 ## Parameters
 
+The hosts, the store and the commit were [fitted again](slow-hosts-at-the-end.md#the-model-was-right-by-accident) to a later fleet.
+
 "Read" means worked out from the fleet's samples or timelines by arithmetic. "Fitted" means chosen, or changed, after comparing
 a modelled distribution with the measured one. Every fit was to a phase or to a kind of task, and none to a run's total.
 
