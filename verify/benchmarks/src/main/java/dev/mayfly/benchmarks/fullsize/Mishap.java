@@ -27,11 +27,11 @@ enum Mishap {
         while (tenants.size() < TENANTS) {
           tenants.add(quietly("taskset", "-c", core, "setpriv", "--pdeathsig", "KILL", "yes"));
         }
-        String host = null;
+        String host = "";
         Set<Long> pinned = new HashSet<>();
         while (bed.client().api().status(job).endedAt() == 0) {
           for (InvocationView run : working(bed)) {
-            host = host == null ? run.host() : host;
+            host = host.isEmpty() ? run.host() : host;
             if (run.host().equals(host) && pinned.add(run.pid())) {
               quietly("taskset", "-apc", core, Long.toString(run.pid())).waitFor();
             }
