@@ -6,6 +6,7 @@ import dev.mayfly.statements.Outcome;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.IcebergServer;
 import dev.mayfly.system.fixture.OtherEngine;
 import dev.mayfly.system.fixture.TestCluster;
@@ -58,13 +59,15 @@ final class Lake implements AutoCloseable {
   }
 
   /** Inserts a row under a key of its own. */
-  Outcome.Finished load(String table, int id) throws IOException {
-    return sql.withKey(table + "/" + id)
-        .run("INSERT INTO lake.db.%s (id) VALUES %d".formatted(table, id));
+  Outcome.Finished load(String table, int id) throws Exception {
+    return Eventually.get("the load has ended", startLoad(table, id));
   }
 
   Future<Outcome.Finished> startLoad(String table, int id) {
-    return senders.submit(() -> load(table, id));
+    return senders.submit(
+        () ->
+            sql.withKey(table + "/" + id)
+                .run("INSERT INTO lake.db.%s (id) VALUES %d".formatted(table, id)));
   }
 
   /** Both engines read these rows and no others. */
