@@ -8,9 +8,12 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.proto.AttachmentSpec;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.OutsideSpec;
+import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
@@ -18,6 +21,7 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.Errand;
 import dev.mayfly.scheduler.api.catalog.ErrandReport;
 import dev.mayfly.scheduler.api.catalog.Head;
@@ -25,6 +29,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the scheduler itself checks of attached catalogs, whatever a client has planned. */
 class AttachmentsTest {
@@ -65,12 +71,14 @@ class AttachmentsTest {
   }
 
   private String insert(NameSpec governing, String uuid, String folder) {
-    return tables.define(
-        ANA,
-        on(governing, WriteSpec.Action.COMMIT)
-            .setStaged(true)
-            .addPrivileges(Right.INSERT)
-            .setOutside(OutsideSpec.newBuilder().setName(TABLE).setUuid(uuid).setFolder(folder)));
+    return tables.define(ANA, insertion(governing, uuid, folder));
+  }
+
+  private WriteSpec.Builder insertion(NameSpec governing, String uuid, String folder) {
+    return on(governing, WriteSpec.Action.COMMIT)
+        .setStaged(true)
+        .addPrivileges(Right.INSERT)
+        .setOutside(OutsideSpec.newBuilder().setName(TABLE).setUuid(uuid).setFolder(folder));
   }
 
   private String failureOf(String job) {
@@ -142,6 +150,37 @@ class AttachmentsTest {
     assertThat(rig.objects)
         .filteredOn(key -> key.startsWith(folder))
         .containsExactlyElementsOf(staying);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one, s3://lake/a/t/, 1", "two, s3://lake/a/t/, 0", "one, s3://lake/a/moved/, 0"})
+  void keptFilesAreReusedOnlyForTheirOwnTableAndFolder(String uuid, String folder, int inherited) {
+    grant(LAKE, Right.INSERT);
+    String failed = writeTwoFiles(null, "one", "s3://lake/a/t/");
+    tables.workerOf(failed).finish();
+    tables.workerOf(failed).fail(Failure.Cause.BAD_INPUT, "");
+
+    String heir = writeTwoFiles(failed, uuid, folder);
+
+    assertThat(rig.status(heir).stages().getFirst().finished()).isEqualTo(inherited);
+  }
+
+  private String writeTwoFiles(String resumed, String uuid, String folder) {
+    ReserveRequest request =
+        ReserveRequest.of("key" + rig.nextNumber(), "hash", rig.now.toEpochMilli(), "")
+            .resumes(resumed)
+            .build();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setResume(ResumeSpec.newBuilder().setKeepMs(60_000))
+            .setTransaction(TransactionSpec.newBuilder().addWrites(insertion(LAKE, uuid, folder)));
+    return Rig.idOf(
+        rig.plan(
+            ANA,
+            Rig.idOf(rig.reserve(ANA, request)),
+            spec,
+            Rig.stage(2),
+            Rig.stage(1, 0).setCommits(true)));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.mayfly.proto.SavedTask;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,9 +39,14 @@ final class Inheritance {
     this.kept = kept;
   }
 
-  /** Nothing shows whether a user's own code reads a clock or chance, so the user must say. */
+  /**
+   * Nothing shows whether a user's own code reads a clock or chance, so the user must say. Files
+   * that were written for another catalog's table lie among that table's, and so suit no other.
+   */
   static boolean allows(JobSpec failed, JobSpec heir) {
     return sameBytes(failed.getJar(), heir.getJar())
+        && Proposal.outsideTableOf(failed.getTransaction())
+            .equals(Proposal.outsideTableOf(heir.getTransaction()))
         && (lengthOf(heir.getJar()) == 0 || heir.getResume().getRepeatable());
   }
 
