@@ -36,7 +36,7 @@ That is extrapolated, since a process here may have only 20,000 descriptors. A r
 | A heartbeat does not wake the loop, and that of a busy worker causes no dispatch | By a profile, heartbeats took 57% of the loop, and dispatching 39% | On quick code the loop went from 70 and 76% busy to 36%, in two runs and one |
 | The door waits for the loop as well | The loop fell seconds behind the handshakes, and each grant passed through that queue twice | Not timed by itself |
 | A worker keeps a silent connection for 3 s, and asks the others after 1 s | It used to hang up after 1.5 s, so a late leader got its whole fleet's handshakes again | Not timed by itself |
-| A new worker gives the leader 1 s before it dials the others | In a crowd, nearly every worker shook hands with a follower too | Not timed by itself |
+| A new worker gives the leader 1 s before it dials the others | In a crowd, nearly every worker shook hands with a follower too. The price is 0.75 s for one that starts just as its leader falls silent | Not timed by itself |
 
 The tick already visited only the workers that were silent or in trouble. Questions and snapshots still run on the loop.
 

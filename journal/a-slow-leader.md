@@ -44,4 +44,6 @@ For a load that uses no core, a member that is fast as soon as it follows refuse
 | What it receives is 0.3 s late | 4.4 |
 | Every member's syncs take 0.5 s | The lead stayed for the 15 s of the fault |
 
+The review's own script, with syncs of 0.5 s, then had a query take 0.11 s and an insert 0.54 s, against 0.08 and 0.52 s when healthy. That was one run.
+
 The link's faults delay only the members' port. A link that is slow only towards workers or the store is not noticed.

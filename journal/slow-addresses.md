@@ -22,6 +22,9 @@ A write that is slow but moving is not moved either.
 
 **No gain was timed.** The rig gives each host one address of the store, so the main job there takes none of these paths. `SlowAddressTest` has three servers behind one name, and counts where the requests go.
 
+When the whole store takes 2 s for each request, a small query took 27 s on 0.6.0. It now takes 4.0 s on a warm worker (three runs), and the first after a start took 14 s. A one-row insert takes 20 s, against 35.
+Those gains are from [small data in the log](small-data-in-the-log.md) and [rounds of commits](a-round-of-commits.md), which make fewer trips.
+
 ## Gateways
 
 The command picked one of its profile's gateways at random, and gave up on a frozen one after 5 s. A question to an attached catalog waited two minutes.

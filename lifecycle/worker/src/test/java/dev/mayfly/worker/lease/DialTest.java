@@ -32,6 +32,20 @@ class DialTest {
   }
 
   @Test
+  void onlyTheVeryFirstDialHasALongHeadStart() {
+    Rig rig = new Rig(LIFE, 1);
+    rig.await(Dial.class);
+    assertThat(rig.now).isEqualTo(ofSeconds(1));
+
+    rig.welcome().keeper.closed(rig.connection, "reset", rig.now);
+    rig.await(Dial.class);
+    Duration redialled = rig.now;
+    rig.await(Dial.class);
+
+    assertThat(rig.now.minus(redialled)).isEqualTo(ofMillis(250));
+  }
+
+  @Test
   void followsARedirectAtOnce() {
     Rig rig = new Rig(LIFE, 1);
     rig.connection = 1;
