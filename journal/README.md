@@ -33,6 +33,7 @@ The testers are models.
 | [after-the-first-redesigns](where-the-time-goes/after-the-first-redesigns.md) | The first fleet with TLS: a tail twice the model's, a leader with no descriptors left, and what the rig costs |
 | [checking-loads-and-heavy-forms](checking-loads-and-heavy-forms.md) | What testers found in loads, delete files, heavy forms and small data, the tests that became weaker, and their leads |
 | [with-the-redesigns-whole](where-the-time-goes/with-the-redesigns-whole.md) | The week, the next night and 10,000 workers again, and what stands in the way of their goals |
+| [beside-the-last-release](where-the-time-goes/beside-the-last-release.md) | The main job and 0.6.0 on the same fleet, and a large exchange |
 
 ## The log and the schedulers
 
@@ -53,6 +54,8 @@ The testers are models.
 | [sizes-of-worker](sizes-of-worker.md) | Each size has its own queue and its part of the slots |
 | [upgrades-with-jobs-running](upgrades-with-jobs-running.md) | Each level has an alias of each function, and a made-up next release tests it |
 | [one-clock-for-a-job](one-clock-for-a-job.md) | Followers keep the leader's time |
+| [a-slow-leader](a-slow-leader.md) | Every member times the steps of a commit, and a slow leader hands over |
+| [a-cold-leader](a-cold-leader.md) | The compiler, the door and heartbeats under a crowd of 10,000; backups for mass deaths |
 
 ## Leases and failures
 
@@ -93,6 +96,7 @@ The testers are models.
 | [machines-that-fail](machines-that-fail.md) | What outages cost, and why a task whose write hangs counts as standing still |
 | [what-a-job-costs](what-a-job-costs.md) | Time outside leases is billed to a worker's next or last job |
 | [how-long-a-job-waited](how-long-a-job-waited.md) | A job's waits are logged by cause, with its bill |
+| [slow-hosts-at-the-end](slow-hosts-at-the-end.md) | The last stages waited for hosts that the scan had already shown to be slow, and choosing hosts gained more than twins, width or any tuning of merges |
 
 ## The worker
 
@@ -111,6 +115,7 @@ The testers are models.
 | [long-messages](long-messages.md) | Long checkpoints and grants travel in longer frames |
 | [isolating-jobs](isolating-jobs.md) | A process that has run a job's own code runs no other job |
 | [reporting-a-full-heap](reporting-a-full-heap.md) | A reserve is taken once a third of the heap is in use |
+| [a-workers-cycles](a-workers-cycles.md) | What each layer of a cold worker's scan costs; BoringSSL, even batches of CSV, less compiling and huge pages; why workers still start at the reservation |
 
 ## Plans and exchanges
 
@@ -200,6 +205,7 @@ The testers are models.
 | [what-no-engine-can-see](what-no-engine-can-see.md) | Four faults of storage are assumptions, since each looks like something sound |
 | [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |
 | [bundled-store-layout](bundled-store-layout.md) | An object is a file named by its key's hash |
+| [slow-addresses](slow-addresses.md) | Connections are spread over the store's addresses, and the quickest gateway gets the statement |
 
 ## Tables
 
@@ -227,6 +233,9 @@ The testers are models.
 | [table-upkeep](table-upkeep.md) | A writer undoes a compaction, an expiry erases bounds too, and old snapshots leave the head |
 | [deleting-the-files-of-tables](deleting-the-files-of-tables.md) | The log closes versions, the copies name the files, and no rebuild goes back across a release |
 | [other-engines-tables](other-engines-tables.md) | Scans apply delete files, secrets live in the bucket, and the REST catalog gives no keys |
+| [committing-to-another-catalog](committing-to-another-catalog.md) | A sequence number makes a request apply once, and no file that a checkpoint named can safely be deleted there |
+| [writing-other-engines-tables](writing-other-engines-tables.md) | One writer and committer for tables that Spark shares, and how names, grants and secrets reach them |
+| [upkeep-without-a-timer](upkeep-without-a-timer.md) | A head's name says that it declares upkeep, and the defaults of both statements would have been wrong for it |
 
 ## Outputs and submits
 
