@@ -19,6 +19,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,13 +75,34 @@ class StrayReadTest {
         LongStream.range(0, 200_000).mapToObj(k -> Row.of(Long.MIN_VALUE + (k << 46))).toList();
     Dataflow flow =
         tables.add("t/", Schema.parse("k BIGINT"), rows, 1).orderBy(Order.ascending("k"));
-    checkLost(tables.tester.withHeap(4 << 20).withFaults(1), flow, 1, BAD_BLOCK);
+    // Whether a seed resumes inside a spool depends on the sort's steps. Each that does must fail.
+    List<String> messages = new ArrayList<>();
+    for (int seed = 1; seed <= 12; seed++) {
+      strayed.set(false);
+      objects.clear();
+      Throwable thrown = run(tables.tester.withHeap(4 << 20).withFaults(seed), flow, 1);
+      if (strayed.get()) {
+        assertLost(thrown, "has a block ");
+        messages.add(thrown.getMessage());
+      } else {
+        assertThat(thrown).isNull();
+      }
+    }
+    assertThat(messages).anyMatch(message -> message.contains(BAD_BLOCK));
   }
 
   private void checkLost(JobTester tester, Dataflow flow, int partitions, String message) {
-    Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, partitions);
-    Throwable thrown = catchThrowable(() -> tester.run(Tables.output(flow.plan(), tuning)));
+    Throwable thrown = run(tester, flow, partitions);
     assertThat(strayed).as("a read strayed").isTrue();
+    assertLost(thrown, message);
+  }
+
+  private static Throwable run(JobTester tester, Dataflow flow, int partitions) {
+    Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, partitions);
+    return catchThrowable(() -> tester.run(Tables.output(flow.plan(), tuning)));
+  }
+
+  private static void assertLost(Throwable thrown, String message) {
     assertThat(thrown)
         .isInstanceOfSatisfying(
             TaskFailedException.class,

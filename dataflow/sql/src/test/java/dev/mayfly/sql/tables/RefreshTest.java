@@ -71,6 +71,22 @@ class RefreshTest {
     }
   }
 
+  @Test
+  void storedPartsAlsoPassThroughEarlyMerges() throws IOException {
+    views.costs = Costs.AS_IF_LARGE;
+    views.tuning = new Tuning(Tuning.TASK_PER_FILE, 0);
+    views.put("rates/a.csv", "id,rate\n" + linesOfIds(3));
+    ViewLake.View view = views.view(TOTALS);
+
+    for (int day = 3; day <= 6; day++) {
+      views.tester = views.tester.withSlots(32).withFaults(day - 2);
+      for (int file = 0; file < 200; file++) {
+        views.put("t/day=" + day + "/" + file + ".csv", "id,n\n" + linesOfIds(file));
+      }
+      assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(day == 3 ? 0 : day - 1);
+    }
+  }
+
   private static String linesOfIds(int value) {
     return IntStream.range(0, 120)
         .mapToObj(id -> id + "," + value + "\n")

@@ -29,9 +29,9 @@ final class RowsWork implements Work {
   // Of the benchmark's form `exchange`. journal/a-large-exchange.md has the runs.
   static final int HEAP_BYTES_PER_ROW = 170;
   private static final double BYTES_PER_ROW = 25.4;
-  private static final double NANOS_TO_SCAN_A_ROW = 900;
-  private static final double NANOS_TO_MERGE_A_ROW = 700;
-  private static final double NANOS_TO_READ_A_ROW = 1500;
+  private static final double NANOS_TO_SCAN_A_ROW = 700;
+  private static final double NANOS_TO_MERGE_A_ROW = 560;
+  private static final double NANOS_TO_READ_A_ROW = 790;
 
   private final Segments segments;
   private final ExchangeWriter.@Nullable Spec writer;
