@@ -48,6 +48,7 @@ without spilling. `computed_exchange` has those times:
 | Workers | Scratch buckets | Seeds | Seconds | Dollars |
 |---|---|---|---|---|
 | 3,000 | 16 | 3 | 372 to 380 | 36.4 |
+| 10,000 | 48 | 1 | 190 | 41.7 |
 
 A reader of 10 TB that must hold its rows has 5 GB of them in memory, so it spills them once, which is not in these figures. In a profile of all three stages, zstd had 18% of the samples, putting rows in order 14% and finding repeated texts 9%.
 
