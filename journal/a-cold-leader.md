@@ -40,6 +40,27 @@ That is extrapolated, since a process here may have only 20,000 descriptors. A r
 
 The tick already visited only the workers that were silent or in trouble. Questions and snapshots still run on the loop.
 
+## All of it together
+
+The final code ran three times on the machine of 32 cores, with 10,000 simulated workers and one other benchmark beside it.
+
+| | Before | After |
+|---|---|---|
+| Seconds until half had their task | 16.0, 23.4, no end | 10.9, 8.7, 8.2 |
+| Until all had | 25.9, 30.3, no end | 13.3, 11.1, 10.4 |
+| The leader's CPU-seconds until then | 56, 73 | 35, 30, 28 |
+| The loop's busy share afterwards | | 23 to 24% |
+| Needless attempts | | None in two runs. The third was cut off before it reported |
+
+"Before" is the first row of the table of JVMs, so this is the gain of the compiler's options and the door. The goal of 10 s is just missed.
+Half of the workers still get their task late, at four fifths of the whole time. I had expected the door to cure that, and don't know why it did not.
+
+## A silent leader
+
+`--parts deaths` stops the leader's process, so that no connection is reset. All of 10,000 simulated workers were back after 6.4, 4.7 and 4.6 s, with 0, 6 and 0 second attempts. **The goal of 3 s is missed.**
+A worker notices after 1 to 2 s, and may then need two handshakes. These runs are pessimistic: each worker now holds two sockets while it asks, and over 22,000 dials found no descriptor in their shared process.
+The 12 real workers of `mayfly chaos failover` were back after 2.1 and 2.2 s.
+
 ## Mass deaths
 
 The platform does not report the end of an `Event` invocation, and a crowd of closed connections keeps its leases for 10 s, in case only the network has failed.
@@ -51,3 +72,6 @@ The platform does not report the end of an `Event` invocation, and a crowd of cl
 
 It holds back while hardly any worker is connected, since new ones could not dial in either. It also holds back while many are dialling, since the missing may be in that queue.
 My first version counted only the dials of the missing. None of three runs of the crowd on the old JVM options ended with it, against two of three without, so it may have fed the collapse.
+
+With about 5,000 of 10,000 simulated workers killed, as many attempts had begun after 3.1, 3.1 and 4.1 s, and no other worker had a second attempt. Those workers have no cold start.
+On four busy cores, with about 725 of 1,500 killed, it went from 10.6 to 2.1 s, in one run each.
