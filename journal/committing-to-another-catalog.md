@@ -77,12 +77,18 @@ and the commit. So workers write in place, with keys that name the bucket. Neith
 | `outside.pml` | 1.3 million states, and eight looser readings that each fail | A second unsettled request breaks nothing in the model, since sequence numbers keep the two apart. One at a time is needed only to read the property |
 | The simulator | 15,000 seeds and 609 simulated hours. Five mutations are each caught within 300 seeds | A job never ran its commit stage again if the leader had changed since its seal, which stopped 20 of the first 266 seeds. And the late delete above |
 | Real processes, with Iceberg's server and pyiceberg | 27 cases, with the leader and the gateways killed or paused before and after the catalog applies | Nothing more |
+| The same, by a tester | | A resume committed its kept files to a new table of the old name, in whose folder they did not lie |
 | Reading the code again | | A look and the request that followed it had one id, so a very late report of the look could have settled the request. And a catalog that took 2 s cost a job its turn, so that all waiting jobs ran their commit stages in vain |
 
 ## The cost
 
 `AttachedCommitTimes` sends a keyed `INSERT` of an aggregate 15 times to each kind of table, with S3's latency and a catalog
-that takes 50 ms for a call. On a busy machine the medians were 0.89 s for a table of Mayfly's and 1.45 s for the other.
+that takes 50 ms for a call. Both runs shared a busy machine, and the main job was not timed at its full size.
+
+| Run | Mayfly's table: median, and slowest | The other catalog's |
+|---|---|---|
+| 1 | 0.89 and 1.35 s | 1.45 and 2.17 s |
+| 2 | 0.85 and 1.68 s | 1.26 and 2.22 s |
 
 A request is overtaken if a rival commits between the gateway's look and its send, which is about half a second. So a
 table that another engine writes several times a second can starve Mayfly, which gives up after 50 requests for each of a
