@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** One name stands for three servers. No stall deadline passes while a test runs. */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SlowAddressTest {
   private static final RetryLimits PATIENCE = new RetryLimits(Duration.ofMinutes(5), Duration.ZERO);
   private static final byte[] OBJECT = new byte[8 << 20];
