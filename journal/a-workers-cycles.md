@@ -84,7 +84,18 @@ Such methods run about 20,000 times in a scan, which was just the threshold. It 
 ## Huge pages
 
 They had [lost twice before](compiling-for-batches.md), probably on machines whose host had yet to back the memory. This time the JVM's option won all four comparisons, by 4 to 9%, on a machine that had been busy for an hour.
-**They have not been timed on a fresh machine,** and do nothing where the kernel has none. The option also took a small query's worker from 43 to 67 MB, so the worker asks by itself, once 40 MB of its heap are in use.
+They do nothing where the kernel has none. The option also took a small query's worker from 43 to 67 MB, so the worker asks by itself, once 40 MB of its heap are in use.
+
+**On a fresh EPYC their gain is within the noise.** This is the command above, alternately, on a later build. The first run of all paid for fresh memory, and the host grew quieter until the last pair had it to itself.
+
+| Seeds 1, 2 and 3 | Without | With |
+|---|---|---|
+| CPU-seconds of all workers | 277, 189, 163 | 199, 173, 167 |
+| Collecting, s a slot | 1.45, 0.18, 0.14 | 0.06, 0.05, 0.06 |
+| From the launch to the result, s | 37.3, 31.7, 30.4 | 33.7, 31.2, 30.8 |
+| Seconds for which its cores waited for the host | 264, 63, 0 | 98, 82, 1 |
+
+They stay for their gain on the Xeon. In the quiet pair the scan took 25.7 s against its limit of 24.4. The rest was 1.9 s before the submit, 0.6 s until a task, and 2.5 s after the scan.
 
 ## What gained nothing
 
