@@ -34,6 +34,7 @@ The testers are models.
 | [checking-loads-and-heavy-forms](checking-loads-and-heavy-forms.md) | What testers found in loads, delete files, heavy forms and small data, the tests that became weaker, and their leads |
 | [with-the-redesigns-whole](where-the-time-goes/with-the-redesigns-whole.md) | The week, the next night and 10,000 workers again, and what stands in the way of their goals |
 | [beside-the-last-release](where-the-time-goes/beside-the-last-release.md) | The main job and 0.6.0 on the same fleet, and a large exchange |
+| [checking-catalogs-and-slow-machines](checking-catalogs-and-slow-machines.md) | What testers found in attached catalogs, upkeep and scratch buckets, the tests that changed, and their leads |
 
 ## The log and the schedulers
 
@@ -146,6 +147,7 @@ The testers are models.
 | [branches-of-a-stage](branches-of-a-stage.md) | A stage's tasks can run different pipelines, so a union stores nothing |
 | [hot-buckets](hot-buckets.md) | Only the hot buckets of a join, a window or a grouping are moved again |
 | [exchanging-less](exchanging-less.md) | Compressed text, work that stays in the cache, and scans of the keys alone, with the heavy forms' figures |
+| [a-large-exchange](a-large-exchange.md) | Scratch buckets, large segments, and a table of 40 TB |
 
 ## SQL and operators
 
