@@ -75,3 +75,23 @@ My first version counted only the dials of the missing. None of three runs of th
 
 With about 5,000 of 10,000 simulated workers killed, as many attempts had begun after 3.1, 3.1 and 4.1 s, and no other worker had a second attempt. Those workers have no cold start.
 On four busy cores, with about 725 of 1,500 killed, it went from 10.6 to 2.1 s, in one run each.
+
+## What the compiler's limit costs
+
+```sh
+verify/small-statements/measure.py ./mayfly --seconds 12 query:200 query:200 query:200 query:200 query:200 query
+```
+
+820c2c6e ran alternately with and without these options, three times each, on a quiet machine of 32 cores.
+
+| | With the limit | With the usual compilers | Goal |
+|---|---|---|---|
+| Queries a second from 200 clients, in the first 12 s | 29, 37, 32 | 34, 34, 34 | |
+| In the fifth 12 s | 276, 285, 275 | 328, 338, 349 | 300 |
+| Their p95, s | 0.83, 0.79, 0.82 | 0.72, 0.72, 0.65 | 1 |
+| Processor time for each, ms | 64, 62, 62 | 59, 57, 55 | 30 |
+| A lone query's median, ms | 86, 82, 88 | 74, 76, 71 | 200 |
+
+So it costs a warm cluster a sixth of its small queries, and with them that goal. In another three runs it gave 218 to 255, against 332 to 341 for b7638bbc.
+[The fleet of 10,000 real workers](where-the-time-goes/beside-the-last-release.md) started no sooner with it. **The limit is still in place, but these figures speak for taking it out.**
+Earlier figures of about 120 a second came from loads of 3 s, in which the processes were mostly compiling.

@@ -307,8 +307,15 @@ class CommandLineIT {
   }
 
   @Test
+  @Timeout(300)
   void doctorExplainsWhyNoWorkerArrives() throws Exception {
     cluster.kill("platform");
+    // A worker that is still warm from an earlier job would run the probe.
+    try (MayflyClient client = MayflyClient.connect(cluster.profile())) {
+      while (client.api().cluster().workers() > 0) {
+        Thread.sleep(50);
+      }
+    }
     Shell.Result sick = mayfly.run("doctor");
     mayfly.ok("start", "platform");
     assertThat(sick.status()).isOne();
