@@ -37,27 +37,6 @@ public record Installation(Path home) {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
-  /**
-   * Keeps the optimising compiler for ciphers and hashes, which are up to 70 times as slow without
-   * it. All other code would count its calls and branches while it waited for that compiler, and a
-   * leader would take twice as long over its first fleet. See journal/a-cold-leader.md.
-   */
-  private static final List<String> SCHEDULER_JVM =
-      List.of(
-          "-XX:CompileCommand=quiet",
-          // The compiler gives up at once at this limit. The last line that matches counts.
-          "-XX:CompileCommand=MaxNodeLimit,*::*,1",
-          "-XX:CompileCommand=MaxNodeLimit,com.sun.crypto.*::*,80000",
-          "-XX:CompileCommand=MaxNodeLimit,sun.security.*::*,80000",
-          "-XX:CompileCommand=MaxNodeLimit,java.math.*::*,80000",
-          // A method stops counting only once the compiler has given up.
-          "-XX:Tier4InvocationThreshold=100",
-          "-XX:Tier4MinInvocationThreshold=30",
-          "-XX:Tier4CompileThreshold=500",
-          "-XX:Tier4BackEdgeThreshold=5000",
-          "-XX:Tier3InvokeNotifyFreqLog=6",
-          "-XX:Tier4LoadFeedback=1000");
-
   /** Finds the one that the property {@code mayfly.home} names, or else that this class is in. */
   public static Installation find() {
     String named = System.getProperty("mayfly.home");
@@ -107,7 +86,6 @@ public record Installation(Path home) {
   public List<String> command(Role role, List<String> javaOptions) throws IOException {
     List<String> command = new ArrayList<>(List.of(jdkTool("java")));
     command.addAll(SERVER_JVM);
-    command.addAll(role == Role.SCHEDULER ? SCHEDULER_JVM : List.of());
     command.add(role == Role.HOST ? "-Xmx1g" : "-Xmx2g");
     command.addAll(javaOptions);
     command.addAll(List.of("-jar", jar(role.module()).toString()));
