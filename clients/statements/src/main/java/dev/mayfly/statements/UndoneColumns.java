@@ -1,6 +1,6 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;

@@ -12,7 +12,7 @@ import dev.mayfly.api.dataflow.Measure;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.testkit.JobOutput;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.operators.expression.Assignments;
-import dev.mayfly.operators.planner.StoredRoundings;
+import dev.mayfly.operators.planner.rewrites.StoredRoundings;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;

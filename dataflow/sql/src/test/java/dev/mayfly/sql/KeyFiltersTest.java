@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.sql.reference.Answers;
 import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.testkit.JobOutput;

@@ -3,7 +3,7 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.reference.RandomTables;
 import dev.mayfly.sql.reference.TestTable;
 import java.io.IOException;

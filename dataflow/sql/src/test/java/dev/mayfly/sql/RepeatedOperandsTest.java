@@ -6,7 +6,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;

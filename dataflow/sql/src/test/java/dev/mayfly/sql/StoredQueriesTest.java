@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
-import dev.mayfly.operators.planner.StoredRoundings;
+import dev.mayfly.operators.planner.rewrites.StoredRoundings;
 import dev.mayfly.sql.reference.RandomTables;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;

@@ -7,7 +7,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;

@@ -14,7 +14,7 @@ import dev.mayfly.formats.FileList;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.file.Share;
 import dev.mayfly.operators.planner.Destination;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.write.ChangedPositions;
 import dev.mayfly.tables.write.Rewriting;
 import dev.mayfly.tables.write.Tally;

@@ -6,7 +6,7 @@ import dev.mayfly.api.task.Snapshot;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Destination;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.Rewritten;
 import dev.mayfly.tables.commit.StatementsCommit;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Destination;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
 import dev.mayfly.tables.commit.StatementsCommit;

@@ -5,7 +5,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Destination;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.ViewCommit;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.FileLayout;

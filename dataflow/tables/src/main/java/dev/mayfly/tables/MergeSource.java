@@ -8,7 +8,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.SourceKeys;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.mayfly.tables;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Wanted;
 import java.util.ArrayList;

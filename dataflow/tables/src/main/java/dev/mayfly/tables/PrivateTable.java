@@ -2,7 +2,7 @@ package dev.mayfly.tables;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
 import dev.mayfly.tables.commit.NetCommit;

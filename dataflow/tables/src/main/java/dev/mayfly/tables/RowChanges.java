@@ -5,7 +5,7 @@ import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.SnapshotIndex;

@@ -1,6 +1,6 @@
 package dev.mayfly.tables;
 
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

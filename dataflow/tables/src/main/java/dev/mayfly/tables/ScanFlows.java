@@ -3,7 +3,7 @@ package dev.mayfly.tables;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package dev.mayfly.tables;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -6,7 +6,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.catalogs.reading.CatalogContents.Limit;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.QueryText;

@@ -13,7 +13,7 @@ import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ResultColumn;
 import dev.mayfly.gateway.protocol.TrinoTypes;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.sql.Dialect;

@@ -15,7 +15,7 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.row.Closures;
 import java.io.IOException;
 import java.util.ArrayList;

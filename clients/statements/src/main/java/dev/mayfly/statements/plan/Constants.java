@@ -3,7 +3,7 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

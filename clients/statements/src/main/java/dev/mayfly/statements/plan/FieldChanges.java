@@ -1,7 +1,7 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.SqlException.Code;

@@ -2,7 +2,7 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.TableOptions;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -4,7 +4,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.SqlException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.tables.MetadataTable;
 import java.util.BitSet;

@@ -9,7 +9,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.expression.Evaluator;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.Place;

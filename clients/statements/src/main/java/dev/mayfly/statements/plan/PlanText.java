@@ -10,7 +10,7 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.times.TimeTable;
-import dev.mayfly.operators.planner.Forecast;
+import dev.mayfly.operators.planner.inputs.Forecast;
 import dev.mayfly.scheduler.api.Prices;
 import java.io.IOException;
 import java.math.BigDecimal;

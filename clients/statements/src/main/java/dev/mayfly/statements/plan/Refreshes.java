@@ -10,7 +10,7 @@ import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.catalogs.reading.StoredDefinition;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.HeadUpload;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;

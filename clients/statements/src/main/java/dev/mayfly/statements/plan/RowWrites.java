@@ -6,7 +6,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.catalogs.reading.CatalogReader;
-import dev.mayfly.operators.planner.StoredRoundings;
+import dev.mayfly.operators.planner.rewrites.StoredRoundings;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.sql.ParsedQuery;

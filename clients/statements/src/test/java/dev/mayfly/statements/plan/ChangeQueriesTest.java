@@ -7,7 +7,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;

@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Sink;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;

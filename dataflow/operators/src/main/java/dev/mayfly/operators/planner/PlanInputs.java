@@ -5,6 +5,12 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.UsedFields;
+import dev.mayfly.operators.planner.estimates.Sizes;
+import dev.mayfly.operators.planner.inputs.FolderFilters;
+import dev.mayfly.operators.planner.inputs.Listings;
+import dev.mayfly.operators.planner.inputs.Previews;
+import dev.mayfly.operators.planner.inputs.Scans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.List;
 import java.util.function.Predicate;
 

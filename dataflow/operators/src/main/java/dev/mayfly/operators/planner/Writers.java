@@ -2,6 +2,11 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.planner.estimates.Sizes;
+import dev.mayfly.operators.planner.stages.Exchanges;
+import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Stages;
 import dev.mayfly.operators.sort.Gathering;
 import dev.mayfly.operators.sort.Sort;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

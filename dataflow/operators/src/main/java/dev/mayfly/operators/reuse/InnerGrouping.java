@@ -7,7 +7,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.StateResult;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;

@@ -5,7 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.pipeline.Operator;
-import dev.mayfly.operators.planner.PartStep;
+import dev.mayfly.operators.planner.plans.PartStep;
 import java.util.Collections;
 import java.util.List;
 

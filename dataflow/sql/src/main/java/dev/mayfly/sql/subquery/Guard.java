@@ -4,7 +4,7 @@ import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.Collections;

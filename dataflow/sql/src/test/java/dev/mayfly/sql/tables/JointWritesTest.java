@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
 import java.io.IOException;

@@ -13,7 +13,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.scan.Bounds;

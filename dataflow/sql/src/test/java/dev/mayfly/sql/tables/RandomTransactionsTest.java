@@ -6,7 +6,7 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TableCommit;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.tables.TableWrite;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.estimates.Costs;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;

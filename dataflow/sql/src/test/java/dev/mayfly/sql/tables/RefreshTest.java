@@ -9,7 +9,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.reuse.TableUse;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.commit.EngineBuild;

@@ -2,7 +2,7 @@ package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.FileSource;
-import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.estimates.Costs;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

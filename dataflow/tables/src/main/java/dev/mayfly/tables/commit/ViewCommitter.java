@@ -8,7 +8,7 @@ import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.exchange.StoredSegment;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.reuse.StoredParts;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;

@@ -6,7 +6,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.scalar.Scalars;
 import java.time.Instant;
 import java.util.ArrayList;

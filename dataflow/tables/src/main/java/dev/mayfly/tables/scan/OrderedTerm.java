@@ -9,7 +9,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.value.Times;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.table.BoundsFilter;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

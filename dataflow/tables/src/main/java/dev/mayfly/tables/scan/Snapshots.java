@@ -5,7 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import java.time.Instant;
 import java.util.List;

@@ -5,8 +5,8 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,9 +2,9 @@ package dev.mayfly.scheduler.core;
 
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Usage;
-import dev.mayfly.scheduler.core.state.Change;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.rules.Change;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;

@@ -21,7 +21,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
-import dev.mayfly.scheduler.core.state.Footprint;
+import dev.mayfly.scheduler.core.state.jobs.Footprint;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -18,7 +18,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

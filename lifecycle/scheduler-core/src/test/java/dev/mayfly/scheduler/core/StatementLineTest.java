@@ -12,7 +12,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.StatementStatus;
-import dev.mayfly.scheduler.core.state.StatementLine;
+import dev.mayfly.scheduler.core.state.statements.StatementLine;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -16,7 +16,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
-import dev.mayfly.scheduler.core.state.PlanLoad;
+import dev.mayfly.scheduler.core.state.rules.PlanLoad;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

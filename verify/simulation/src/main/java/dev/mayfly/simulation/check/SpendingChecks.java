@@ -2,9 +2,9 @@ package dev.mayfly.simulation.check;
 
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SpendingCap;
-import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;

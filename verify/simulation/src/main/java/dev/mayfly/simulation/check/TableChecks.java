@@ -18,7 +18,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.state.State;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.StoredCommits;

@@ -4,7 +4,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.world.Branch;

@@ -6,8 +6,8 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.HashMap;
 import java.util.Map;
 

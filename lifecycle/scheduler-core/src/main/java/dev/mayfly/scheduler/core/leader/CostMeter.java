@@ -4,7 +4,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.JobCosts;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -12,10 +12,10 @@ import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Tally;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 
 /** Tells a worker its task, and what it needs to know of the cluster to pace itself. */
 record Grants(

@@ -2,11 +2,11 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.KeySend;
-import dev.mayfly.scheduler.core.state.PlanLoad;
 import dev.mayfly.scheduler.core.state.State;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
+import dev.mayfly.scheduler.core.state.rules.PlanLoad;
+import dev.mayfly.scheduler.core.state.statements.KeySend;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;

@@ -10,8 +10,8 @@ import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.report.JobCosts;
 import dev.mayfly.scheduler.core.report.LiveView;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.math.BigDecimal;
 import java.util.stream.Stream;
 

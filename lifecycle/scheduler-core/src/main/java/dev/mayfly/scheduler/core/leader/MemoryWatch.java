@@ -2,8 +2,8 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Footprint;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Footprint;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -13,8 +13,8 @@ import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.LiveView.Wait;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.Closing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.StatementLine;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.statements.StatementLine;
 import java.util.HexFormat;
 
 /**

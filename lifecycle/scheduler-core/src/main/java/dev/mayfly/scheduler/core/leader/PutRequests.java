@@ -6,7 +6,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Verdict;
+import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;

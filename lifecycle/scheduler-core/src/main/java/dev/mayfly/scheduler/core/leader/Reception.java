@@ -25,8 +25,8 @@ import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.Timeline;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 
 /** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
 record Reception(

@@ -5,7 +5,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.report.DailyCosts;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;

@@ -5,7 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.LiveView.Wait;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

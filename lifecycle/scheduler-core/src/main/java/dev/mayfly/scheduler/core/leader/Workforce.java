@@ -11,7 +11,7 @@ import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.SpareSlots;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

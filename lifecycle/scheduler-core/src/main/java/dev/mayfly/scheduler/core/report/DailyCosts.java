@@ -3,10 +3,10 @@ package dev.mayfly.scheduler.core.report;
 import dev.mayfly.proto.SavedAccount;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.SpendingStatus;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Spending;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.cluster.Spending;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
 import java.util.List;
 import java.util.SortedSet;
 

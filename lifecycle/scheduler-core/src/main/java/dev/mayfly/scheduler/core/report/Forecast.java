@@ -1,9 +1,9 @@
 package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
 import java.util.Comparator;
 import java.util.List;
 

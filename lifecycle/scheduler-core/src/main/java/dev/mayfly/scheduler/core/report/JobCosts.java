@@ -1,10 +1,10 @@
 package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

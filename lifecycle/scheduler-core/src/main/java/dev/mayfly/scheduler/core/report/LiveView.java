@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.report;
 
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** What a member knows of a job beyond the applied state. */

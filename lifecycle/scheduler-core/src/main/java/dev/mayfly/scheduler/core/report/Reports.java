@@ -7,12 +7,12 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.KeptWork;
-import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
-import dev.mayfly.scheduler.core.state.StatementLine;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.KeptWork;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
+import dev.mayfly.scheduler.core.state.statements.StatementLine;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

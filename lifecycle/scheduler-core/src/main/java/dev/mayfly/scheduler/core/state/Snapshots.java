@@ -14,6 +14,14 @@ import dev.mayfly.proto.SubmitTry;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.KeptStage;
+import dev.mayfly.scheduler.core.state.jobs.KeptWork;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Task;
+import dev.mayfly.scheduler.core.state.keys.ForgottenStatements;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -188,7 +196,7 @@ public final class Snapshots {
     return saved.build();
   }
 
-  static SavedStage save(Stage stage) {
+  public static SavedStage save(Stage stage) {
     return SavedStage.newBuilder()
         .setSpec(stage.spec)
         .setTasks(stage.taskCount)
@@ -252,7 +260,7 @@ public final class Snapshots {
     Arrays.setAll(tallies, i -> i < saved.size() ? saved.get(i) : 0);
   }
 
-  static SavedTask save(Task task) {
+  public static SavedTask save(Task task) {
     SavedTask.Builder saved =
         SavedTask.newBuilder()
             .setOrigin(task.origin())

@@ -11,6 +11,24 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.DepartedEntries;
+import dev.mayfly.scheduler.core.state.cluster.DrainedHosts;
+import dev.mayfly.scheduler.core.state.cluster.Markers;
+import dev.mayfly.scheduler.core.state.cluster.Spending;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.JobIndex;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Task;
+import dev.mayfly.scheduler.core.state.keys.ClosedTries;
+import dev.mayfly.scheduler.core.state.keys.ForgottenStatements;
+import dev.mayfly.scheduler.core.state.keys.SpentKeys;
+import dev.mayfly.scheduler.core.state.keys.SubmitKey;
+import dev.mayfly.scheduler.core.state.keys.SubmitKeys;
+import dev.mayfly.scheduler.core.state.outputs.Answers;
+import dev.mayfly.scheduler.core.state.outputs.Lineage;
+import dev.mayfly.scheduler.core.state.outputs.PathRules;
+import dev.mayfly.scheduler.core.state.outputs.Puts;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,17 +51,17 @@ public final class State {
   private final Map<String, Job> jobs = new LinkedHashMap<>();
   private final Set<Job> active = new LinkedHashSet<>();
 
-  final Set<Job> unswept = new LinkedHashSet<>();
-  final JobIndex byPath = new JobIndex();
-  final JobIndex activeByPath = new JobIndex();
+  public final Set<Job> unswept = new LinkedHashSet<>();
+  public final JobIndex byPath = new JobIndex();
+  public final JobIndex activeByPath = new JobIndex();
   private final JobIndex activeByAnalyst = new JobIndex();
 
   /** By id, so that their order is the same after a snapshot. */
-  final SortedMap<String, Job> resumable = new TreeMap<>();
+  public final SortedMap<String, Job> resumable = new TreeMap<>();
 
-  final SubmitKeys keys = new SubmitKeys();
-  final ClosedTries closedTries = new ClosedTries();
-  final Lineage lineage = new Lineage();
+  public final SubmitKeys keys = new SubmitKeys();
+  public final ClosedTries closedTries = new ClosedTries();
+  public final Lineage lineage = new Lineage();
   private final SpentKeys spentKeys = new SpentKeys(this);
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
@@ -52,22 +70,22 @@ public final class State {
   private final Spending spending = new Spending();
   private final DrainedHosts drains = new DrainedHosts();
 
-  Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
+  public Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   private final DepartedEntries departed = new DepartedEntries();
-  UserDirectory users = UserDirectory.EMPTY;
-  long answerBytes;
-  long lastToken;
+  public UserDirectory users = UserDirectory.EMPTY;
+  public long answerBytes;
+  public long lastToken;
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
-  long stamp;
+  public long stamp;
 
   /** A submit that was first tried at or before this time may belong to a forgotten job. */
-  long forgottenUntilMs;
+  public long forgottenUntilMs;
 
   ForgottenStatements forgotten = new ForgottenStatements(SavedStatements.getDefaultInstance(), 0);
 
-  int level;
-  long pastMs;
+  public int level;
+  public long pastMs;
 
   /** An empty state. */
   public State(int level) {
@@ -249,7 +267,7 @@ public final class State {
     return lastToken;
   }
 
-  void add(Job job) {
+  public void add(Job job) {
     jobs.put(job.id(), job);
     job.spending = spending;
     answerBytes += Answers.bytesOf(job);
@@ -265,13 +283,13 @@ public final class State {
     }
   }
 
-  void deactivate(Job job) {
+  public void deactivate(Job job) {
     active.remove(job);
     activeByPath.remove(job.output(), job);
     activeByAnalyst.remove(job.analyst(), job);
   }
 
-  void forget(Job job) {
+  public void forget(Job job) {
     jobs.remove(job.id());
     unswept.remove(job);
     answerBytes -= Answers.bytesOf(job);
@@ -291,7 +309,7 @@ public final class State {
     return new ForgottenStatements(forgotten.save(), forgottenUntilMs);
   }
 
-  void add(Lease lease) {
+  public void add(Lease lease) {
     Task task = lease.task();
     if (lease.backup) {
       task.backup = lease;
@@ -303,7 +321,7 @@ public final class State {
     leaseByWorker.put(lease.worker(), lease);
   }
 
-  void remove(Lease lease) {
+  public void remove(Lease lease) {
     Task task = lease.task();
     if (lease.backup) {
       task.backup = null;

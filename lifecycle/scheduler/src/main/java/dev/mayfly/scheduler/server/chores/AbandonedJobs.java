@@ -5,7 +5,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;

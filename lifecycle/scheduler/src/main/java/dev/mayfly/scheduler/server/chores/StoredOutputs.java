@@ -10,7 +10,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.FailedSends;
+import dev.mayfly.scheduler.core.state.statements.FailedSends;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;

@@ -8,7 +8,7 @@ import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.JobHistory;
 import dev.mayfly.scheduler.core.report.JobRecord;
-import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.SavedUsers;
 import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.scheduler.core.state.UserDirectory;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

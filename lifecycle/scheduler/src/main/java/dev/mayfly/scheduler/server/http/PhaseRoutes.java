@@ -11,7 +11,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.server.chores.AbandonedJobs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;

@@ -11,7 +11,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.HexFormat;

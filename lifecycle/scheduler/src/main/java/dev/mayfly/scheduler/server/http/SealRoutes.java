@@ -8,7 +8,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.SealedResult;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.Publisher;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.loop.Driver;
 import java.time.Duration;

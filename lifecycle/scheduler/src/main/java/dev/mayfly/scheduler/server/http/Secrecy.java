@@ -17,7 +17,7 @@ import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

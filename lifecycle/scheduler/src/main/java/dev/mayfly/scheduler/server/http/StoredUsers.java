@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mayfly.proto.UserRecord;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Tickets;
-import dev.mayfly.scheduler.core.state.UserDirectory;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
-import dev.mayfly.scheduler.core.state.UserDirectory;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.proto.UserRecord;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.Refusal.Reason;
-import dev.mayfly.scheduler.core.state.UserDirectory;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;

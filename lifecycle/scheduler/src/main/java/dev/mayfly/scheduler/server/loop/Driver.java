@@ -23,7 +23,7 @@ import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.leader.ending.Action;
-import dev.mayfly.scheduler.core.state.UserDirectory;
+import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;

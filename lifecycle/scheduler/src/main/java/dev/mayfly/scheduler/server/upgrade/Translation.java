@@ -12,7 +12,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.HashSet;

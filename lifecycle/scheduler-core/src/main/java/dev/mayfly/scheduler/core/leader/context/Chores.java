@@ -5,7 +5,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Effect.StorageWork;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.ChoreResult;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.core.leader.context;
 
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Tally;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 
 /**
  * Which scratch buckets a job uses. It gets more as it grows, so a small job needs no sweep of them

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
-import dev.mayfly.scheduler.core.state.Merges;
+import dev.mayfly.scheduler.core.state.jobs.Merges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

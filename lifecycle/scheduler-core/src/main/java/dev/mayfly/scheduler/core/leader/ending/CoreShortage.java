@@ -8,7 +8,7 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.executors.StageProgress;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.core.leader.ending;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 
 /**
  * How far an attempt has fallen behind.

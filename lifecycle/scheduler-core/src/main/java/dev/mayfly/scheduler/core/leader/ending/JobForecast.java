@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;

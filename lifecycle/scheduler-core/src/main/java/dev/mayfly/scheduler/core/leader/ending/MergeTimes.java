@@ -3,9 +3,9 @@ package dev.mayfly.scheduler.core.leader.ending;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Merge;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Merge;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

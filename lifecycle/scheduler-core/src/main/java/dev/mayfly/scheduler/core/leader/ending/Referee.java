@@ -5,7 +5,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
-import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the race between a task's holder and its backup, once one of them has won it. */

@@ -5,7 +5,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

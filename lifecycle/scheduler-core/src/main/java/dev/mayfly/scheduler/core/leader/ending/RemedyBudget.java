@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.HashMap;
 import java.util.Map;
 

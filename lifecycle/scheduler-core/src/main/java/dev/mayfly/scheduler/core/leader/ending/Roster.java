@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -6,7 +6,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.scheduler.core.WorkerClass;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import org.jspecify.annotations.Nullable;
 
 /** A worker as placement sees it: somewhere to run one task at a time, for a limited time. */

@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.core.leader.executors;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

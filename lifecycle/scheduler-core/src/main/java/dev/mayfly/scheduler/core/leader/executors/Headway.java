@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.proto.Heartbeat;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import org.jspecify.annotations.Nullable;
 
 /** How far an attempt's heartbeats say it has got, and how that compares with its stage's pace. */

@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.proto.Heartbeat;
-import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
 import java.util.List;
 
 /** A live lease or backup: what its worker has said of it, and what the leader has asked. */

@@ -2,9 +2,9 @@ package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

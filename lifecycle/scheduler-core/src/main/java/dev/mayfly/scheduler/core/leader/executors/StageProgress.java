@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.List;
 import java.util.Objects;
 

@@ -6,7 +6,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.WorkerClasses;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.Optional;
 
 /**

@@ -6,7 +6,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 

@@ -2,7 +2,7 @@ package dev.mayfly.scheduler.core.leader.history;
 
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.Markers;
+import dev.mayfly.scheduler.core.state.cluster.Markers;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

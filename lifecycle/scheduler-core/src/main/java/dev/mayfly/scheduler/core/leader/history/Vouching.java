@@ -15,7 +15,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Markers;
+import dev.mayfly.scheduler.core.state.cluster.Markers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.proto.SavedDrain;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.scheduler.core.leader.context.Chores;
-import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

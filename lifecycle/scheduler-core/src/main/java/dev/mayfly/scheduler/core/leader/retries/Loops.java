@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.core.leader.retries;
 
 import dev.mayfly.scheduler.api.Loop;
-import dev.mayfly.scheduler.core.state.Lineage;
-import dev.mayfly.scheduler.core.state.Result;
+import dev.mayfly.scheduler.core.state.outputs.Lineage;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

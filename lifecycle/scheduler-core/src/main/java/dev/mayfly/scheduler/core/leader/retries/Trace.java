@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.retries;
 
-import dev.mayfly.scheduler.core.state.Lineage;
-import dev.mayfly.scheduler.core.state.Result;
+import dev.mayfly.scheduler.core.state.outputs.Lineage;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

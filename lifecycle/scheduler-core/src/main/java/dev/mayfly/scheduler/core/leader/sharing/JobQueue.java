@@ -2,10 +2,10 @@ package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Tally;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Tally;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.protocol.OwnCode;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;

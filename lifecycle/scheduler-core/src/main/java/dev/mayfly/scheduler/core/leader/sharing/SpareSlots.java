@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.scheduler.core.leader.sharing.Shares.Claim;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToIntFunction;

@@ -2,8 +2,8 @@ package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue.Waiting;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
+import dev.mayfly.scheduler.core.state.jobs.Task;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -8,7 +8,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt.Writes;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -14,7 +14,7 @@ import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
-import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;

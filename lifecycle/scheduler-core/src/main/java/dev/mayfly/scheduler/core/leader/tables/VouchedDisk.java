@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.core.leader.tables;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
-import dev.mayfly.scheduler.core.state.Markers;
+import dev.mayfly.scheduler.core.state.cluster.Markers;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 

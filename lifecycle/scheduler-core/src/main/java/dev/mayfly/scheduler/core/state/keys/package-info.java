@@ -1,0 +1,2 @@
+/** Submit keys: their jobs, their successes, and the tries that must not be admitted again. */
+package dev.mayfly.scheduler.core.state.keys;
