@@ -12,7 +12,7 @@ import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.core.state.outputs.Receipts;
+import dev.mayfly.scheduler.core.state.bucket.Receipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -19,7 +19,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.cluster.Markers;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Tally;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
+import dev.mayfly.scheduler.core.state.rules.Answers;
 import dev.mayfly.scheduler.core.state.rules.Change;
 import dev.mayfly.scheduler.core.state.statements.FailedSends;
 import dev.mayfly.scheduler.core.state.statements.StatementLine;

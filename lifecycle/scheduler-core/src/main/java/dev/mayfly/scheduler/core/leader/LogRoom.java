@@ -7,7 +7,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
 import dev.mayfly.scheduler.core.state.jobs.Stage;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
+import dev.mayfly.scheduler.core.state.rules.Answers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;

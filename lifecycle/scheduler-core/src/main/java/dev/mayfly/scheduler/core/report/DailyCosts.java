@@ -4,9 +4,9 @@ import dev.mayfly.proto.SavedAccount;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.core.state.State;
-import dev.mayfly.scheduler.core.state.cluster.Spending;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Spending;
 import java.util.List;
 import java.util.SortedSet;
 

@@ -66,7 +66,7 @@ public final class Snapshots {
         save(job).writeDelimitedTo(out);
         for (Stage stage : job.stages) {
           for (Task task : stage.tasks) {
-            save(task).writeDelimitedTo(out);
+            task.save().writeDelimitedTo(out);
           }
         }
         if (job.kept != null) {
@@ -192,24 +192,8 @@ public final class Snapshots {
     if (job.kept != null) {
       saved.setKept(job.kept.save());
     }
-    job.stages.forEach(stage -> saved.addStages(save(stage)));
+    job.stages.forEach(stage -> saved.addStages(stage.save()));
     return saved.build();
-  }
-
-  public static SavedStage save(Stage stage) {
-    return SavedStage.newBuilder()
-        .setSpec(stage.spec)
-        .setTasks(stage.taskCount)
-        .setFinished(stage.finishedCount)
-        .setWeight(stage.weight)
-        .setCovered(stage.covered)
-        .addAllTallies(Arrays.stream(stage.tallies).boxed().toList())
-        .setStartedAtMs(stage.startedAtMs)
-        .setLastEndedAtMs(stage.lastEndedAtMs)
-        .addAllMerges(stage.spec.hasMerges() ? stage.requireMerges().save() : List.of())
-        .setPlannedTheRest(stage.plannedTheRest)
-        .setNeedsMemoryMb(stage.needsMemoryMb)
-        .build();
   }
 
   private static Job load(SavedJob saved) {
@@ -258,46 +242,6 @@ public final class Snapshots {
   /** An older snapshot has fewer tallies. */
   private static void load(List<Long> saved, long[] tallies) {
     Arrays.setAll(tallies, i -> i < saved.size() ? saved.get(i) : 0);
-  }
-
-  public static SavedTask save(Task task) {
-    SavedTask.Builder saved =
-        SavedTask.newBuilder()
-            .setOrigin(task.origin())
-            .setStart(task.start())
-            .setEnd(task.end)
-            .setWeight(task.weight)
-            .setPayload(task.payload())
-            .addAllSegments(task.segments)
-            .setFinished(task.finished)
-            .addAllMarks(task.marks)
-            .setCharge(task.charge)
-            .setNeedsMemoryMb(task.needsMemoryMb)
-            .setHeadMemoryMb(task.headMemoryMb)
-            .setRollbacks(task.rollbacks)
-            .setStalledMs(task.stalledMs);
-    if (task.head != null) {
-      saved.setHead(task.head);
-    }
-    if (task.lease != null) {
-      saved.setLease(save(task.lease));
-    }
-    if (task.backup != null) {
-      saved.setBackup(save(task.backup));
-    }
-    return saved.build();
-  }
-
-  private static SavedLease save(Lease lease) {
-    return SavedLease.newBuilder()
-        .setToken(lease.token())
-        .setWorker(lease.worker())
-        .setHost(lease.host())
-        .setMemoryMb(lease.memoryMb())
-        .setGrantedAtMs(lease.grantedAtMs())
-        .setSavedAtMs(lease.savedAtMs)
-        .setStartPosition(lease.startPosition)
-        .build();
   }
 
   private static void load(SavedTask saved, Stage stage, State state) {

@@ -6,29 +6,26 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.proto.SavedStatements;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.DepartedEntries;
 import dev.mayfly.scheduler.core.state.cluster.DrainedHosts;
 import dev.mayfly.scheduler.core.state.cluster.Markers;
-import dev.mayfly.scheduler.core.state.cluster.Spending;
 import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.JobIndex;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Spending;
 import dev.mayfly.scheduler.core.state.jobs.Task;
 import dev.mayfly.scheduler.core.state.keys.ClosedTries;
 import dev.mayfly.scheduler.core.state.keys.ForgottenStatements;
-import dev.mayfly.scheduler.core.state.keys.SpentKeys;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import dev.mayfly.scheduler.core.state.keys.SubmitKeys;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
 import dev.mayfly.scheduler.core.state.outputs.Lineage;
-import dev.mayfly.scheduler.core.state.outputs.PathRules;
 import dev.mayfly.scheduler.core.state.outputs.Puts;
 import dev.mayfly.scheduler.core.state.outputs.Result;
+import dev.mayfly.scheduler.core.state.outputs.SpentKeys;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,7 +59,7 @@ public final class State {
   public final SubmitKeys keys = new SubmitKeys();
   public final ClosedTries closedTries = new ClosedTries();
   public final Lineage lineage = new Lineage();
-  private final SpentKeys spentKeys = new SpentKeys(this);
+  private final SpentKeys spentKeys = new SpentKeys(lineage, Collections.unmodifiableMap(jobs));
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
 
@@ -165,13 +162,29 @@ public final class State {
 
   /** False if the history shows that a result's job was sealed, and has never succeeded. */
   public boolean wasReported(Result result) {
-    Job job = job(result.job);
-    return job == null || job.state == JobState.SUCCEEDED || job.lostItsResult();
+    return result.wasReported(jobs);
   }
 
-  /** The newest version at a request's output path. */
+  /**
+   * The newest version at a request's path: what the leader saw there, or what a job has published
+   * there while it looked. Of earlier jobs storage knows better, since someone may have deleted
+   * their manifests.
+   */
   public PublishedVersion newestAt(ReserveJob request) {
-    return PathRules.newestAt(this, request);
+    long lookedAtMs = request.getSeen().getLookedAtMs();
+    PublishedVersion.Builder newest = request.getSeen().toBuilder();
+    for (Job other : byPath.at(request.getOutput())) {
+      if (lookedAtMs > 0
+          && other.endedAtMs >= lookedAtMs
+          && other.seal.getVersion() > newest.getVersion()
+          && other.output().equals(request.getOutput())) {
+        newest
+            .setVersion(other.seal.getVersion())
+            .setOwner(other.owner())
+            .setRemoved(other.removes());
+      }
+    }
+    return newest.build();
   }
 
   /** What a decision about a request rests on, and another record could change. */
@@ -270,7 +283,7 @@ public final class State {
   public void add(Job job) {
     jobs.put(job.id(), job);
     job.spending = spending;
-    answerBytes += Answers.bytesOf(job);
+    answerBytes += job.answerBytes();
     if (!job.swept) {
       unswept.add(job);
     }
@@ -292,7 +305,7 @@ public final class State {
   public void forget(Job job) {
     jobs.remove(job.id());
     unswept.remove(job);
-    answerBytes -= Answers.bytesOf(job);
+    answerBytes -= job.answerBytes();
     keys.forget(job);
     byPath.remove(job.output(), job);
     closedTries.forgotten(job);

@@ -9,7 +9,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.QueryAnswer;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
+import dev.mayfly.scheduler.core.state.rules.Answers;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.Optional;

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import dev.mayfly.scheduler.core.state.statements.StatementLine;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -65,7 +66,7 @@ final class DueTries {
     return job.state() == JobState.FAILED
         && !job.spec().getStatement().getRecipe().isEmpty()
         && StatementLine.keyDueAfter(state, job)
-            .map(key -> StatementLine.isAGateways(key) ? POLLERS_TURN : CLIENTS_TURN)
+            .map(key -> SubmitKey.isAGateways(key) ? POLLERS_TURN : CLIENTS_TURN)
             .filter(turn -> nowMs - job.endedAtMs() >= turn.toMillis())
             .isPresent();
   }

@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.server.http;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.outputs.LoggedVersions;
+import dev.mayfly.scheduler.core.state.bucket.LoggedVersions;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;

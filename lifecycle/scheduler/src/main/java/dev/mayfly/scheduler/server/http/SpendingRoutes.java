@@ -5,7 +5,7 @@ import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.core.report.DailyCosts;
-import dev.mayfly.scheduler.core.state.cluster.Spending;
+import dev.mayfly.scheduler.core.state.jobs.Spending;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.Optional;
 

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.cluster.Spending;
+import dev.mayfly.scheduler.core.state.jobs.Spending;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.outputs.Receipts;
+import dev.mayfly.scheduler.core.state.bucket.Receipts;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Inheritance {
   private final Job job;
   private final KeptWork kept;
-  private final Function<Stage, ByteString> listHash = KeptStage.listHashes();
+  private final Function<Stage, ByteString> listHash = Keeping.listHashes();
 
   /** A kept stage, and which of a new stage's planned tasks it has too. */
   private record Match(KeptStage stage, BitSet origins) {}
 
-  Inheritance(Job job, KeptWork kept) {
+  private Inheritance(Job job, KeptWork kept) {
     this.job = job;
     this.kept = kept;
   }
@@ -50,8 +50,17 @@ public final class Inheritance {
         && (lengthOf(heir.getJar()) == 0 || heir.getResume().getRepeatable());
   }
 
+  /** Adds planned stages to a job, with whatever they inherit. */
+  public static void addStages(Job job, List<StageSpec> specs) {
+    int first = job.stages.size();
+    specs.forEach(job::addStage);
+    if (job.kept != null) {
+      new Inheritance(job, job.kept).passOn(first);
+    }
+  }
+
   /** Goes through the stages from this one on, none of which has had a grant. */
-  void passOn(int first) {
+  private void passOn(int first) {
     // An inherited plan adds stages meanwhile.
     for (int index = first; index < job.stages.size(); index++) {
       Stage stage = job.stages.get(index);

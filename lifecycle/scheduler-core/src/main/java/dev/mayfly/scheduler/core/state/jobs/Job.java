@@ -22,9 +22,6 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
-import dev.mayfly.scheduler.core.state.cluster.Spending;
-import dev.mayfly.scheduler.core.state.outputs.Lineage;
-import dev.mayfly.scheduler.core.state.rules.VouchingRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +42,14 @@ import org.jspecify.annotations.Nullable;
  * perhaps its {@link KeptWork}.
  */
 public final class Job {
+
+  public static final long[] NO_SOURCES = {};
+
+  public static final JobFailure RESULT_LOST =
+      JobFailure.newBuilder()
+          .setMessage("storage lost what this job had published; submit it again")
+          .build();
+
   public ReserveJob reservation;
   public final long reservedAtMs;
   public final List<Stage> stages = new ArrayList<>();
@@ -83,7 +88,7 @@ public final class Job {
   public int scratchBuckets;
 
   /** The numbers of the results that its plan reads, until it ends. */
-  public long[] sources = Lineage.NO_SOURCES;
+  public long[] sources = NO_SOURCES;
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
   public final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);
@@ -156,7 +161,7 @@ public final class Job {
 
   /** Whether it had succeeded before a loss was accepted. */
   public boolean lostItsResult() {
-    return VouchingRules.LOST.equals(failure);
+    return RESULT_LOST.equals(failure);
   }
 
   /** Whose its result is: an administrator's job leaves a path with its owner. */
@@ -184,6 +189,10 @@ public final class Job {
 
   public Optional<Answer> answer() {
     return Optional.ofNullable(answer);
+  }
+
+  public long answerBytes() {
+    return answer == null ? 0 : answer.getSerializedSize();
   }
 
   /** Whether it has succeeded with an answer in the log, and so has no manifest. */
@@ -500,14 +509,6 @@ public final class Job {
     }
     List<Task> tasks = stages.get(stage).tasks;
     return task < 0 || task >= tasks.size() ? null : tasks.get(task);
-  }
-
-  public void addStages(List<StageSpec> specs) {
-    int first = stages.size();
-    specs.forEach(this::addStage);
-    if (kept != null) {
-      new Inheritance(this, kept).passOn(first);
-    }
   }
 
   void addStage(StageSpec planned) {

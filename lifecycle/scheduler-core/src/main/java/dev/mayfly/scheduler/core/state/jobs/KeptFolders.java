@@ -2,9 +2,11 @@ package dev.mayfly.scheduler.core.state.jobs;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Layout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A checkpoint whose state needs too many objects to name keeps their attempts' folders whole. All
@@ -40,5 +42,14 @@ public final class KeptFolders {
   public static boolean holdAny(Checkpoint head, Set<String> keys) {
     return head.getKeptFoldersCount() > 0
         && keys.stream().map(KeptFolders::folderOf).anyMatch(head.getKeptFoldersList()::contains);
+  }
+
+  /** The keys of the objects that a task resumes from. */
+  static Stream<String> objectsOf(Checkpoint head, String job) {
+    Stream<String> state =
+        head.getState().hasStored()
+            ? Stream.of(Layout.jobFolder(job) + head.getState().getStored().getName())
+            : Stream.empty();
+    return Stream.concat(state, head.getKeptList().stream().map(ObjectRef::getKey));
   }
 }

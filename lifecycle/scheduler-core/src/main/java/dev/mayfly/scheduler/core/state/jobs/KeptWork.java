@@ -1,16 +1,13 @@
 package dev.mayfly.scheduler.core.state.jobs;
 
-import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Findings;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedWork;
 import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.LoggedSegments;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -35,21 +32,6 @@ public final class KeptWork {
     this.findings = findings;
   }
 
-  /** The work of a job that is failing, unless it has none or is not to keep it. */
-  public static Optional<KeptWork> of(Job job, long at) {
-    long keepMs = job.spec.getResume().getKeepMs();
-    if (keepMs == 0
-        || job.stages.stream()
-            .flatMap(stage -> stage.tasks.stream())
-            .allMatch(task -> task.head == null)) {
-      return Optional.empty();
-    }
-    KeptWork work = new KeptWork(at + keepMs, job.spec, job.findings.toMessage());
-    Function<Stage, ByteString> hashes = KeptStage.listHashes();
-    job.stages.forEach(stage -> work.add(KeptStage.of(stage, hashes)));
-    return Optional.of(work);
-  }
-
   public long untilMs() {
     return untilMs;
   }
@@ -62,20 +44,20 @@ public final class KeptWork {
   /** Its {@link Footprint}. */
   public long bytes() {
     return taskBytes
-        + Footprint.ofParts(spec.getTransaction())
+        + HeapBytes.ofParts(spec.getTransaction())
         + 2L * spec.getSerializedSize()
         + 3L * findings.getSerializedSize();
   }
 
   public void add(KeptStage stage) {
     stages.put(stage.number(), stage);
-    taskBytes += Footprint.of(stage);
+    taskBytes += HeapBytes.of(stage);
     loggedBytes += loggedBytesOf(stage);
   }
 
   void remove(KeptStage stage) {
     stages.remove(stage.number());
-    taskBytes -= Footprint.of(stage);
+    taskBytes -= HeapBytes.of(stage);
     loggedBytes -= loggedBytesOf(stage);
   }
 
@@ -101,7 +83,7 @@ public final class KeptWork {
                     Stream.concat(
                         task.getSegmentsList().stream()
                             .flatMap(segment -> Bundles.keys(segment, wantedFolder)),
-                        Task.objectsOf(task.getHead(), job))));
+                        KeptFolders.objectsOf(task.getHead(), job))));
   }
 
   Stream<String> keptFolders() {

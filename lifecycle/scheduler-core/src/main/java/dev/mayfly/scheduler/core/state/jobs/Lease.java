@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.jobs;
 
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.SavedLease;
 
 /**
  * The right of one worker to commit for one task, or for a backup, to be next in line for it. Once
@@ -80,6 +81,18 @@ public final class Lease {
         .setStage(task.stage().index())
         .setTask(task.index())
         .setToken(token)
+        .build();
+  }
+
+  SavedLease save() {
+    return SavedLease.newBuilder()
+        .setToken(token())
+        .setWorker(worker())
+        .setHost(host())
+        .setMemoryMb(memoryMb())
+        .setGrantedAtMs(grantedAtMs())
+        .setSavedAtMs(savedAtMs)
+        .setStartPosition(startPosition)
         .build();
   }
 }

@@ -3,12 +3,14 @@ package dev.mayfly.scheduler.core.state.jobs;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SavedStage;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.LoggedSegments;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -251,7 +253,7 @@ public final class Stage {
     Task task = new Task(this, tasks.size(), origin, start, end, taskWeight, payload);
     tasks.add(task);
     taskCount = tasks.size();
-    taskBytes += Footprint.TASK + Footprint.ofPayload(payload);
+    taskBytes += HeapBytes.TASK + HeapBytes.ofPayload(payload);
     return task;
   }
 
@@ -278,7 +280,7 @@ public final class Stage {
 
   public void weigh(List<ObjectRef> segments, int sign) {
     segments.forEach(segment -> noteBytes += (long) sign * segment.getNote().size());
-    taskBytes += sign * Footprint.of(segments);
+    taskBytes += sign * HeapBytes.of(segments);
     loggedBytes += sign * LoggedSegments.bytesOf(segments);
   }
 
@@ -291,5 +293,21 @@ public final class Stage {
     int kept = Math.min(NAME_KEPT, name.codePointCount(0, name.length()));
     spec =
         StageSpec.newBuilder().setName(name.substring(0, name.offsetByCodePoints(0, kept))).build();
+  }
+
+  public SavedStage save() {
+    return SavedStage.newBuilder()
+        .setSpec(spec)
+        .setTasks(taskCount)
+        .setFinished(finishedCount)
+        .setWeight(weight)
+        .setCovered(covered)
+        .addAllTallies(Arrays.stream(tallies).boxed().toList())
+        .setStartedAtMs(startedAtMs)
+        .setLastEndedAtMs(lastEndedAtMs)
+        .addAllMerges(spec.hasMerges() ? requireMerges().save() : List.of())
+        .setPlannedTheRest(plannedTheRest)
+        .setNeedsMemoryMb(needsMemoryMb)
+        .build();
   }
 }

@@ -8,9 +8,7 @@ import dev.mayfly.proto.CommitMark;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedTask;
 import dev.mayfly.protocol.Bundles;
-import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.rules.PhaseRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,16 +185,7 @@ public final class Task {
         Stream.concat(
             segments.stream().flatMap(segment -> Bundles.keys(segment, wantedFolder)),
             job().findings.listsOf(stage.index(), index).map(ObjectRef::getKey));
-    return head == null ? output : Stream.concat(output, objectsOf(head, job().id()));
-  }
-
-  /** The keys of the objects that a task resumes from. */
-  static Stream<String> objectsOf(Checkpoint head, String job) {
-    Stream<String> state =
-        head.getState().hasStored()
-            ? Stream.of(Layout.jobFolder(job) + head.getState().getStored().getName())
-            : Stream.empty();
-    return Stream.concat(state, head.getKeptList().stream().map(ObjectRef::getKey));
+    return head == null ? output : Stream.concat(output, KeptFolders.objectsOf(head, job().id()));
   }
 
   public CheckpointId headId() {
@@ -251,10 +240,6 @@ public final class Task {
         checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().clearCuts().build(),
         checkpoint.getSegmentsList(),
         kind == Commit.Kind.FINISHED);
-    if (checkpoint.getPlanCount() > 0) {
-      stage.plannedTheRest = true;
-      job().addStages(PhaseRules.placed(job(), checkpoint.getPlanList()));
-    }
   }
 
   /** Takes the committed work of the same task in a failed job, but none of its failures. */
@@ -283,14 +268,14 @@ public final class Task {
   }
 
   public void setHead(@Nullable Checkpoint next) {
-    stage.taskBytes += Footprint.ofHead(next) - Footprint.ofHead(head);
+    stage.taskBytes += HeapBytes.ofHead(next) - HeapBytes.ofHead(head);
     head = next;
   }
 
   /** Takes the place of the same attempt's earlier mark. */
   public void mark(CommitMark mark) {
     if (!marks.removeIf(earlier -> earlier.getId().getToken() == mark.getId().getToken())) {
-      stage.taskBytes += Footprint.MESSAGE;
+      stage.taskBytes += HeapBytes.MESSAGE;
     }
     marks.add(mark);
   }
@@ -314,5 +299,33 @@ public final class Task {
     stage.countOutput(segments, -1);
     segments.clear();
     stalledMs = 0;
+  }
+
+  public SavedTask save() {
+    SavedTask.Builder saved =
+        SavedTask.newBuilder()
+            .setOrigin(origin())
+            .setStart(start())
+            .setEnd(end)
+            .setWeight(weight)
+            .setPayload(payload())
+            .addAllSegments(segments)
+            .setFinished(finished)
+            .addAllMarks(marks)
+            .setCharge(charge)
+            .setNeedsMemoryMb(needsMemoryMb)
+            .setHeadMemoryMb(headMemoryMb)
+            .setRollbacks(rollbacks)
+            .setStalledMs(stalledMs);
+    if (head != null) {
+      saved.setHead(head);
+    }
+    if (lease != null) {
+      saved.setLease(lease.save());
+    }
+    if (backup != null) {
+      saved.setBackup(backup.save());
+    }
+    return saved.build();
   }
 }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.jobs;
 
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param refusal why the record was refused, where someone needs to be told
  */
 public record Verdict(Outcome outcome, @Nullable Job job, @Nullable Refusal refusal) {
+
+  private static final int RETRY_AFTER_SECONDS = 5;
+
   public static final Verdict DONE = new Verdict(Outcome.DONE, null, null);
   public static final Verdict REPEAT = new Verdict(Outcome.REPEAT, null, null);
   public static final Verdict FENCED = new Verdict(Outcome.FENCED, null, null);
@@ -34,5 +38,14 @@ public record Verdict(Outcome outcome, @Nullable Job job, @Nullable Refusal refu
 
   public static Verdict refused(Refusal.Reason reason, String message) {
     return refused(new Refusal(reason, message));
+  }
+
+  public static Verdict overloaded(String message) {
+    return refused(later(message));
+  }
+
+  /** Asks the client to try again. */
+  public static Refusal later(String message) {
+    return new Refusal(Reason.OVERLOADED, message, RETRY_AFTER_SECONDS);
   }
 }

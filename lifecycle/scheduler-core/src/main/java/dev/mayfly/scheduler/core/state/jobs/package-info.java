@@ -1,2 +1,5 @@
-/** A job with its stages, tasks, leases and merges, and the work that a failed job keeps. */
+/**
+ * A job with its stages, tasks, leases and merges, what it is billed, and the work that it keeps if
+ * it fails.
+ */
 package dev.mayfly.scheduler.core.state.jobs;

@@ -3,7 +3,6 @@ package dev.mayfly.scheduler.core.state.keys;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SavedStatements;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.statements.StatementLine;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -53,7 +52,7 @@ public final class ForgottenStatements {
     historyStartMs = Math.max(historyStartMs, job.firstTriedAtMs());
     if (job.analyst().equals(LOSS)) {
       barUntil(job.firstTriedAtMs());
-    } else if (StatementLine.isAGateways(job.submitKey())) {
+    } else if (SubmitKey.isAGateways(job.submitKey())) {
       known.merge(Objects.hash(job.analyst(), job.submitKey()), job.firstTriedAtMs(), Math::max);
     }
     if (known.size() > MOST) {
@@ -69,7 +68,7 @@ public final class ForgottenStatements {
   /** Whether the history has passed a request, although no job under its key has left it. */
   public boolean hasOnlyWaited(ReserveJob request) {
     return request.getFirstTriedAtMs() <= historyStartMs
-        && StatementLine.isAGateways(request.getKey())
+        && SubmitKey.isAGateways(request.getKey())
         && request.getFirstTriedAtMs() > unknownUntilMs
         && !known.containsKey(Objects.hash(request.getAnalyst(), request.getKey()));
   }

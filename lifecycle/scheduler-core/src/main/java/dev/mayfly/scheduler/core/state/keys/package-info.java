@@ -1,2 +1,2 @@
-/** Submit keys: their jobs, their successes, and the tries that must not be admitted again. */
+/** Submit keys: their jobs, and the tries that must not be admitted again. */
 package dev.mayfly.scheduler.core.state.keys;

@@ -29,26 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lineage {
   /** Eight months of jobs at the target's load. */
-  static final int MOST_RESULTS = 100_000;
+  public static final int MOST_RESULTS = 100_000;
 
   private static final long MOST_BYTES = 24L << 20;
-
-  public static final long[] NO_SOURCES = {};
-
-  /** Names a result. An empty job stands for whichever published that version. */
-  record Version(String path, long version, String job) {
-    static Version of(ManifestKey key) {
-      return new Version(key.path(), key.version(), key.job());
-    }
-
-    static Version of(Job job) {
-      return new Version(job.output(), job.seal.getVersion(), job.id());
-    }
-
-    boolean isNumberedAs(Version other) {
-      return path.equals(other.path) && version == other.version;
-    }
-  }
 
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, List<Result>> byPath = new HashMap<>();
@@ -74,12 +57,12 @@ public final class Lineage {
     return Collections.unmodifiableCollection(results.reversed().values());
   }
 
-  boolean hasDropped() {
+  public boolean hasDropped() {
     return !results.isEmpty() && results.firstEntry().getKey() > 1;
   }
 
   /** The ids of the jobs of all results. */
-  Stream<String> jobs() {
+  public Stream<String> jobs() {
     return results.values().stream().map(result -> result.job);
   }
 
@@ -155,7 +138,7 @@ public final class Lineage {
   }
 
   /** Those of these results that are still known. */
-  List<Result> numbered(long[] numbers) {
+  public List<Result> numbered(long[] numbers) {
     return Arrays.stream(numbers).mapToObj(results::get).filter(Objects::nonNull).toList();
   }
 
@@ -163,7 +146,7 @@ public final class Lineage {
   public void sealed(Job job) {
     if (job.removes()) {
       at(job.output()).forEach(removed -> removed.remove(job.seal.getVersion()));
-    } else if (Receipts.isDue(job)) {
+    } else if (Result.needsReceipt(job)) {
       addWithinBounds(Result.sealedBy(next(), job));
     }
   }

@@ -5,11 +5,13 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SavedResult;
 import dev.mayfly.proto.SpentKey;
 import dev.mayfly.protocol.KeyMarks;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
-import dev.mayfly.scheduler.core.state.outputs.Lineage.Version;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ public final class Result {
 
   final long number;
   public final String job;
-  final String path;
+  public final String path;
   public final long firstVersion;
   final SubmitKey key;
 
@@ -27,16 +29,16 @@ public final class Result {
   final long[] sources;
 
   /** It rises if the result is published again after a loss. */
-  long version;
+  public long version;
 
   /** It was removed, or storage lost it. A pruned result is not gone, since a newer one stays. */
   public boolean gone;
 
   /** An accepted loss gave it up. Another disk may still hold it. */
-  boolean lost;
+  public boolean lost;
 
   /** The marker in the key of its job's receipt, if one was due. */
-  @Nullable Long receiptMarker;
+  public @Nullable Long receiptMarker;
 
   /** The version of the tombstone that removed it, or zero. */
   private long removedBy;
@@ -60,7 +62,7 @@ public final class Result {
 
   /** A version that is known only from a job that read it. */
   static Result foreign(long number, Version name) {
-    return new Result(number, name, NO_KEY, Lineage.NO_SOURCES);
+    return new Result(number, name, NO_KEY, Job.NO_SOURCES);
   }
 
   /** What a job has sealed. */
@@ -76,6 +78,12 @@ public final class Result {
     result.sourcesCut = request.getReadsCut();
     result.noLoop = request.getNoLoop();
     return result;
+  }
+
+  /** Nobody reads a printed result again, and a tombstone speaks for itself. */
+  public static boolean needsReceipt(Job job) {
+    return SubmitKey.lasts(job.reservation)
+        || (!job.removes() && !job.output().startsWith(Layout.PRINTED));
   }
 
   private static String filesOf(ReserveJob request) {
@@ -142,6 +150,12 @@ public final class Result {
   /** Identifies the files that its job read. Empty if that is not known. */
   public String files() {
     return files;
+  }
+
+  /** False if the history, by id, shows that its job was sealed and has never succeeded. */
+  public boolean wasReported(Map<String, Job> history) {
+    Job sealer = history.get(job);
+    return sealer == null || sealer.state == JobState.SUCCEEDED || sealer.lostItsResult();
   }
 
   /** Whether its job had a key that a user gave it. */

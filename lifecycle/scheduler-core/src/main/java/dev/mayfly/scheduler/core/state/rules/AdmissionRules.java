@@ -15,10 +15,10 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.jobs.Inheritance;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
-import dev.mayfly.scheduler.core.state.outputs.PathRules;
 import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,6 @@ import java.util.function.Consumer;
  * refuse.
  */
 final class AdmissionRules {
-  private static final int RETRY_AFTER_SECONDS = 5;
   private static final int MOST_TRIES = 64;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(15);
 
@@ -131,7 +130,7 @@ final class AdmissionRules {
       return Verdict.refused(refusal.get());
     }
     if (state.job(request.getJob()) != null) {
-      return overloaded("a random job id was drawn twice");
+      return Verdict.overloaded("a random job id was drawn twice");
     }
     Job job = new Job(request.toBuilder().clearReads().clearDecision().build(), at);
     job.sources = state.lineage.note(request);
@@ -251,18 +250,19 @@ final class AdmissionRules {
 
   private Optional<Refusal> loadProblem(ReserveJob request) {
     if (!request.getNoRoom().isEmpty()) {
-      return Optional.of(later(request.getNoRoom()));
+      return Optional.of(Verdict.later(request.getNoRoom()));
     }
     long own = state.activeJobsOf(request.getAnalyst()).size();
     if (own >= request.getMaxJobsPerAnalyst()) {
       return Optional.of(
-          later(
+          Verdict.later(
               "%s has %s unfinished jobs, the limit for one analyst"
                   .formatted(request.getAnalyst(), own)));
     }
     if (state.activeJobs().size() >= request.getMaxJobs()) {
       return Optional.of(
-          later("the cluster has " + state.activeJobs().size() + " unfinished jobs, its limit"));
+          Verdict.later(
+              "the cluster has " + state.activeJobs().size() + " unfinished jobs, its limit"));
     }
     return Optional.empty();
   }
@@ -298,7 +298,7 @@ final class AdmissionRules {
           job.reservation.toBuilder().setExpiresAtMs(request.getRenewUntilMs()).build();
     }
     if (!request.getNoRoom().isEmpty()) {
-      return overloaded(request.getNoRoom());
+      return Verdict.overloaded(request.getNoRoom());
     }
     List<StageSpec> stages = request.getSpec().getStagesList();
     if (stages.isEmpty()) {
@@ -317,7 +317,7 @@ final class AdmissionRules {
     }
     Optional<String> shortage = PlanLoad.shortage(state, request, 0);
     if (shortage.isPresent()) {
-      return overloaded(shortage.get());
+      return Verdict.overloaded(shortage.get());
     }
     if (!request.getInputHash().isEmpty()) {
       job.reservation = job.reservation.toBuilder().clearContested().build();
@@ -336,8 +336,8 @@ final class AdmissionRules {
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();
     resumes.handOver(job, at);
-    job.addStages(spec.getStagesList());
-    CommitRules.passKey(state, job.transaction().getKey());
+    Inheritance.addStages(job, spec.getStagesList());
+    Endings.passKey(state, job.transaction().getKey());
     changes.accept(new Change.Submitted(job));
   }
 
@@ -370,14 +370,6 @@ final class AdmissionRules {
     }
     endings.endJob(job, JobState.ABANDONED, at);
     return Verdict.DONE;
-  }
-
-  private static Refusal later(String message) {
-    return new Refusal(Reason.OVERLOADED, message, RETRY_AFTER_SECONDS);
-  }
-
-  static Verdict overloaded(String message) {
-    return Verdict.refused(later(message));
   }
 
   static Verdict unknown(String job) {

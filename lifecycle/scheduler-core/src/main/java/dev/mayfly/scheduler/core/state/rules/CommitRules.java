@@ -24,7 +24,6 @@ import dev.mayfly.scheduler.core.state.catalog.Obstacle;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import dev.mayfly.scheduler.core.state.catalog.Room;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.jobs.Stage;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.util.HashSet;
 import java.util.List;
@@ -87,20 +86,6 @@ public final class CommitRules {
         commits
             ? "a job with an output path can't change the catalog"
             : "a job needs an output path, or a transaction with a write or a key");
-  }
-
-  /**
-   * Call when a job with this key has started or ended. The oldest takes the key, if it is free.
-   */
-  static void passKey(State state, String key) {
-    if (key.isEmpty()) {
-      return;
-    }
-    List<Job> jobs =
-        state.activeJobs().stream().filter(job -> job.transaction().getKey().equals(key)).toList();
-    if (!jobs.isEmpty() && jobs.stream().noneMatch(Job::holdsKey)) {
-      jobs.getFirst().holdsKey = true;
-    }
   }
 
   Verdict apply(CatalogStep step, long at) {
@@ -285,16 +270,8 @@ public final class CommitRules {
     if (!job.readyToSeal() || job.epoch != epoch || !job.stages.getLast().commits()) {
       return Verdict.REFUSED;
     }
-    resetCommitStage(job, changes);
+    TaskRules.resetCommitStage(job, changes);
     return Verdict.DONE;
-  }
-
-  static void resetCommitStage(Job job, Consumer<Change> changes) {
-    Stage stage = job.stages.getLast();
-    stage.tasks.getFirst().reset();
-    job.findings.rollBack(stage.index(), 0);
-    job.epoch++;
-    changes.accept(new Change.StagedAgain(job));
   }
 
   /**

@@ -9,12 +9,13 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Keeping;
 import dev.mayfly.scheduler.core.state.jobs.KeptWork;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Phasing;
 import dev.mayfly.scheduler.core.state.jobs.Stage;
 import dev.mayfly.scheduler.core.state.jobs.Tally;
 import dev.mayfly.scheduler.core.state.jobs.Task;
-import dev.mayfly.scheduler.core.state.outputs.Lineage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -94,13 +95,13 @@ final class Endings {
   /** Fails a running job in a way that its user may mend, so its committed work is kept. */
   void failKeepingWork(Job job, JobFailure failure, long at) {
     endLeases(job, at);
-    if (PhaseRules.isALossOfItsOwn(job, failure)) {
+    if (Phasing.isALossOfItsOwn(job, failure)) {
       failForANewPlan(job, failure.getMessage(), at);
       return;
     }
     // The client of such a job plans another at once.
     boolean isFollowed = failure.getErrorName().equals(JobStatus.Failure.DAMAGED_PART);
-    Optional<KeptWork> work = isFollowed ? Optional.empty() : KeptWork.of(job, at);
+    Optional<KeptWork> work = isFollowed ? Optional.empty() : Keeping.workOf(job, at);
     failJob(job, failure, at);
     if (work.isPresent()) {
       job.kept = work.get();
@@ -144,7 +145,7 @@ final class Endings {
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
-    job.sources = Lineage.NO_SOURCES;
+    job.sources = Job.NO_SOURCES;
     if (how != JobState.SUCCEEDED) {
       state.lineage.of(job).ifPresent(result -> result.gone = true);
     }
@@ -158,7 +159,7 @@ final class Endings {
     endLeases(job, at);
     job.stages.forEach(Stage::dropTasks);
     state.deactivate(job);
-    CommitRules.passKey(state, key);
+    passKey(state, key);
     if (how == JobState.SUCCEEDED && job.removes()) {
       state.jobs().stream()
           .filter(other -> other.output().equals(job.output()) && !other.removes())
@@ -166,5 +167,19 @@ final class Endings {
           .forEach(other -> other.pruned = true);
     }
     changes.accept(new Change.JobEnded(job));
+  }
+
+  /**
+   * Call when a job with this key has started or ended. The oldest takes the key, if it is free.
+   */
+  static void passKey(State state, String key) {
+    if (key.isEmpty()) {
+      return;
+    }
+    List<Job> jobs =
+        state.activeJobs().stream().filter(job -> job.transaction().getKey().equals(key)).toList();
+    if (!jobs.isEmpty() && jobs.stream().noneMatch(Job::holdsKey)) {
+      jobs.getFirst().holdsKey = true;
+    }
   }
 }

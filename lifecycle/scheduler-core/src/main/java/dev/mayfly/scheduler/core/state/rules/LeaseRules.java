@@ -11,14 +11,19 @@ import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.SavedMerge;
+import dev.mayfly.proto.StageSpec;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.jobs.Inheritance;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
+import dev.mayfly.scheduler.core.state.jobs.Phasing;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import dev.mayfly.scheduler.core.state.jobs.Tally;
 import dev.mayfly.scheduler.core.state.jobs.Task;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +104,7 @@ final class LeaseRules {
     endings.endBackup(task, at);
     task.headMemoryMb = lease.memoryMb();
     task.advance(commit.getCheckpoint(), commit.getKind());
+    addPlan(task.stage(), commit.getCheckpoint().getPlanList());
     task.cut(commit.getCheckpoint().getCutsList())
         .forEach(child -> changes.accept(new Change.TaskAdded(child)));
     task.stage().count(commit.getUsage());
@@ -115,7 +121,7 @@ final class LeaseRules {
         job.findings.add(
             task.stage().index(),
             task.index(),
-            PhaseRules.apart(job, commit.getCheckpoint().getFindings()));
+            Phasing.apart(job, commit.getCheckpoint().getFindings()));
     job.badRecords = job.findings.badRecordCount();
     String notice = commit.getCheckpoint().getFindings().getNotice();
     if (!notice.isEmpty() && notice.length() <= Limits.FAILURE_TEXT) {
@@ -190,5 +196,12 @@ final class LeaseRules {
   private @Nullable Lease heldBy(String worker, LeaseRef claim) {
     Lease lease = state.liveLease(claim);
     return lease != null && lease.worker().equals(worker) ? lease : null;
+  }
+
+  private static void addPlan(Stage planner, List<StageSpec> plan) {
+    if (!plan.isEmpty()) {
+      planner.plannedTheRest = true;
+      Inheritance.addStages(planner.job(), Phasing.placed(planner.job(), plan));
+    }
   }
 }

@@ -14,9 +14,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
-import dev.mayfly.scheduler.core.state.outputs.PathRules;
-import dev.mayfly.scheduler.core.state.outputs.Receipts;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -73,7 +71,7 @@ final class OutputRules {
             .setOwner(seal.getOwner())
             .build();
     state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
-    if (Receipts.isDue(job)) {
+    if (Result.needsReceipt(job)) {
       job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
     }
     state.lineage.sealed(job);
@@ -86,7 +84,7 @@ final class OutputRules {
       return Verdict.REFUSED;
     }
     job.answer = Answers.of(job);
-    state.answerBytes += Answers.bytesOf(job);
+    state.answerBytes += job.answerBytes();
     endings.endJob(job, JobState.SUCCEEDED, at);
     return Verdict.DONE;
   }

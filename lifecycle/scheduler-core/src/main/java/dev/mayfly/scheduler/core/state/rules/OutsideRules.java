@@ -156,7 +156,7 @@ final class OutsideRules {
       job.rejection = step.hasFailure() ? failure.getWhy() : Rejection.NOT_REJECTED;
       endings.failJob(job, step.hasFailure() ? failure.getMessage() : NOT_AFTER_A_LOSS, at);
     } else {
-      CommitRules.resetCommitStage(job, changes);
+      TaskRules.resetCommitStage(job, changes);
     }
   }
 

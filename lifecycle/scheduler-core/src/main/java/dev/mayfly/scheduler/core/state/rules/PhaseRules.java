@@ -1,23 +1,17 @@
 package dev.mayfly.scheduler.core.state.rules;
 
-import dev.mayfly.proto.Findings;
-import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Phases;
-import dev.mayfly.proto.SetAside;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
-import dev.mayfly.proto.TablePart;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
-import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.jobs.Inheritance;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.jobs.KeptFolders;
-import dev.mayfly.scheduler.core.state.jobs.Stage;
-import dev.mayfly.scheduler.core.state.jobs.Task;
+import dev.mayfly.scheduler.core.state.jobs.Phasing;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +25,7 @@ import java.util.function.Consumer;
  * <p>All that a transaction writes before its seal is so a segment of one job, which checks, keeps
  * and sweeps it like any other. The first phase has pinned all that the later ones read.
  */
-public record PhaseRules(State state, Consumer<Change> changes) {
+record PhaseRules(State state, Consumer<Change> changes) {
 
   private static final int MOST_STAGES = Limits.stagesFor(Limits.COMMIT_INPUTS);
 
@@ -66,7 +60,7 @@ public record PhaseRules(State state, Consumer<Change> changes) {
                     .addStarts(job.stages.size()))
             .build();
     job.planBytes += next.getSerializedSize();
-    job.addStages(placed(job, next.getStagesList()));
+    Inheritance.addStages(job, Phasing.placed(job, next.getStagesList()));
     changes.accept(new Change.Continued(job));
     return Verdict.done(job);
   }
@@ -76,7 +70,7 @@ public record PhaseRules(State state, Consumer<Change> changes) {
     long tasks = PlanLoad.tasks(job) + PlanLoad.tasks(stages);
     long mostTasks = Math.min(request.getMaxTasks(), Limits.JOB_TASKS);
     if (!request.getNoRoom().isEmpty()) {
-      return Optional.of(AdmissionRules.overloaded(request.getNoRoom()));
+      return Optional.of(Verdict.overloaded(request.getNoRoom()));
     } else if (stages.isEmpty() || !arePinned(request.getSpec().getTransaction(), job)) {
       return Optional.of(
           Verdict.refused(
@@ -88,7 +82,7 @@ public record PhaseRules(State state, Consumer<Change> changes) {
               "the transaction needs more than %s stages or %s tasks; divide it into smaller ones"
                   .formatted(MOST_STAGES, mostTasks)));
     }
-    return PlanLoad.shortage(state, request, 0).map(AdmissionRules::overloaded);
+    return PlanLoad.shortage(state, request, 0).map(Verdict::overloaded);
   }
 
   private static boolean arePinned(TransactionSpec next, Job job) {
@@ -100,73 +94,5 @@ public record PhaseRules(State state, Consumer<Change> changes) {
         .forEach(write -> pinned.putIfAbsent(write.getId(), write.getVersion()));
     return next.getReadsList().stream()
         .allMatch(read -> pinned.getOrDefault(read.getId(), -1L) == read.getVersion());
-  }
-
-  /** Stages of a job's latest phase, with their inputs numbered as the job numbers them. */
-  public static List<StageSpec> placed(Job job, List<StageSpec> stages) {
-    int start = job.phaseStart();
-    return start == 0
-        ? stages
-        : stages.stream()
-            .map(
-                stage ->
-                    stage.toBuilder()
-                        .clearInputs()
-                        .addAllInputs(stage.getInputsList().stream().map(at -> start + at).toList())
-                        .build())
-            .toList();
-  }
-
-  /**
-   * Each statement has a table's whole limit on bad records, and each phase numbers its own from
-   * zero.
-   */
-  static Findings apart(Job job, Findings found) {
-    int offset = job.spec.getPhases().getNumber() * Limits.COMMIT_INPUTS;
-    if (offset == 0) {
-      return found;
-    }
-    Findings.Builder own = found.toBuilder().clearSetAside();
-    for (SetAside each : found.getSetAsideList()) {
-      TablePart part = each.getPart();
-      own.addSetAside(
-          each.toBuilder()
-              .setPart(part.toBuilder().setDeclaration(part.getDeclaration() + offset)));
-    }
-    return own.build();
-  }
-
-  /** Whether a phase has been planned from what a stage wrote, or may be at this moment. */
-  static boolean isBuiltOn(Stage stage) {
-    return stage.index() < stage.job().phaseStart() || stage.job().awaitsPhase();
-  }
-
-  /**
-   * Whether a failure is about an object that an earlier phase wrote. Planners and scans read those
-   * as they read any table's files, so they report a lost one as bad input. An error in a value has
-   * a name.
-   */
-  static boolean isALossOfItsOwn(Job job, JobFailure failure) {
-    String message = failure.getMessage();
-    return job.spec.hasPhases()
-        && failure.getErrorName().isEmpty()
-        && message.contains(Layout.ROOT)
-        && job.stages.stream()
-            .filter(PhaseRules::isBuiltOn)
-            .flatMap(stage -> stage.tasks.stream())
-            .flatMap(Task::objects)
-            .map(KeptFolders::folderOf)
-            .anyMatch(message::contains);
-  }
-
-  /** The stages of a stage's phase, from that one on. */
-  public static List<Stage> restOfPhase(Stage stage) {
-    List<Stage> all = stage.job().stages;
-    int end =
-        stage.job().spec.getPhases().getStartsList().stream()
-            .filter(start -> start > stage.index())
-            .findFirst()
-            .orElse(all.size());
-    return all.subList(stage.index(), end);
   }
 }

@@ -61,7 +61,7 @@ public final class Rules {
     state.spending().advance(at);
     state.drains().advance(at);
     return switch (record.getChangeCase()) {
-      case SET_CAP -> state.spending().set(record.getSetCap());
+      case SET_CAP -> state.spending().set(record.getSetCap()) ? Verdict.DONE : Verdict.REFUSED;
       case DRAIN_HOST -> state.drains().drain(record.getDrainHost(), at);
       case USERS -> changeUsers(record.getUsers());
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());

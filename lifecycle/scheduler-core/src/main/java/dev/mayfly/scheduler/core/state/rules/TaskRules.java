@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.KeptFolders;
+import dev.mayfly.scheduler.core.state.jobs.Phasing;
 import dev.mayfly.scheduler.core.state.jobs.Stage;
 import dev.mayfly.scheduler.core.state.jobs.Tally;
 import dev.mayfly.scheduler.core.state.jobs.Task;
@@ -70,7 +71,7 @@ final class TaskRules {
       endings.failJob(job, "storage keeps losing or corrupting what a task wrote: " + detail, at);
       return Verdict.DONE;
     }
-    if (writers.stream().map(Task::stage).anyMatch(PhaseRules::isBuiltOn)) {
+    if (writers.stream().map(Task::stage).anyMatch(Phasing::isBuiltOn)) {
       endings.failForANewPlan(job, detail, at);
       return Verdict.DONE;
     }
@@ -115,5 +116,13 @@ final class TaskRules {
     }
     task.reset();
     task.job().findings.rollBack(task.stage().index(), task.index());
+  }
+
+  static void resetCommitStage(Job job, Consumer<Change> changes) {
+    Stage stage = job.stages.getLast();
+    stage.tasks.getFirst().reset();
+    job.findings.rollBack(stage.index(), 0);
+    job.epoch++;
+    changes.accept(new Change.StagedAgain(job));
   }
 }

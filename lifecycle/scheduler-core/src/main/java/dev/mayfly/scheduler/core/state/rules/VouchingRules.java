@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.core.state.rules;
 
 import dev.mayfly.proto.AdoptManifest;
 import dev.mayfly.proto.ConfirmKeyMarks;
-import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.RecallJob;
 import dev.mayfly.proto.Receipt;
@@ -13,18 +12,12 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
-import dev.mayfly.scheduler.core.state.outputs.Answers;
-import dev.mayfly.scheduler.core.state.outputs.Lineage;
 import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.List;
 import java.util.Set;
 
 /** The records about markers, and those that bring the log back into line with the bucket. */
 public final class VouchingRules {
-  public static final JobFailure LOST =
-      JobFailure.newBuilder()
-          .setMessage("storage lost what this job had published; submit it again")
-          .build();
 
   private final State state;
   private final Endings endings;
@@ -81,12 +74,12 @@ public final class VouchingRules {
       if (!job.output().equals(output.getPath())) {
         continue;
       }
-      if (job.state == JobState.SUCCEEDED || LOST.equals(job.failure)) {
+      if (job.state == JobState.SUCCEEDED || Job.RESULT_LOST.equals(job.failure)) {
         long version =
             state.lineage.of(job).map(result -> result.firstVersion).orElse(job.seal.getVersion());
         boolean lost = version > output.getKept() || givenUp.contains(job.id());
         job.state = lost ? JobState.FAILED : JobState.SUCCEEDED;
-        job.failure = lost ? LOST : null;
+        job.failure = lost ? Job.RESULT_LOST : null;
       }
       job.pruned = job.state == JobState.SUCCEEDED && unreadable.contains(job.id());
     }
@@ -132,7 +125,7 @@ public final class VouchingRules {
     Job job = Job.recalled(request.build(), receipt.getName(), receipt.getSeal(), sealedAt);
     job.sources = sources;
     noteResult(job);
-    job.sources = Lineage.NO_SOURCES;
+    job.sources = Job.NO_SOURCES;
     state.add(job);
     if (recall.getForgotten()) {
       state.forget(job);

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,6 @@ public record StatementLine(
     boolean byAnother,
     StatementStatus.@Nullable NextTry next,
     @Nullable Closing closing) {
-  private static final Pattern ROUND = Pattern.compile("(statement-\\p{XDigit}{32}#)(\\d{1,9})");
 
   /** Follows the line from one of its jobs. It gives nothing if the history lacks its end. */
   public static Optional<StatementLine> from(State state, String id) {
@@ -98,14 +96,9 @@ public record StatementLine(
         : Optional.empty();
   }
 
-  /** Whether a gateway has named a try with this submit key. */
-  public static boolean isAGateways(String key) {
-    return ROUND.matcher(key).matches();
-  }
-
   /** The job whose next try has this submit key. */
   public static Optional<Job> before(State state, String analyst, String key) {
-    Matcher round = ROUND.matcher(key);
+    Matcher round = SubmitKey.ROUND.matcher(key);
     Optional<Job> earlier =
         round.matches()
             ? state.jobOf(analyst, round.group(1) + (Integer.parseInt(round.group(2)) - 1))
@@ -204,7 +197,7 @@ public record StatementLine(
     if (!needsANewPlan(job)) {
       return Optional.empty();
     }
-    Matcher round = ROUND.matcher(job.reservation.getKey());
+    Matcher round = SubmitKey.ROUND.matcher(job.reservation.getKey());
     Optional<Integer> made =
         round.matches()
             ? Optional.of(Integer.valueOf(round.group(2)))
@@ -216,7 +209,7 @@ public record StatementLine(
   }
 
   private static String keyAfter(Job job) {
-    Matcher round = ROUND.matcher(job.reservation.getKey());
+    Matcher round = SubmitKey.ROUND.matcher(job.reservation.getKey());
     return round.matches()
         ? round.group(1) + (Integer.parseInt(round.group(2)) + 1)
         : StatementStatus.NextTry.AFTER + job.id();

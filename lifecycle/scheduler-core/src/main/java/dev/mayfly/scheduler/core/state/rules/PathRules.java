@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.state.outputs;
+package dev.mayfly.scheduler.core.state.rules;
 
 import static dev.mayfly.protocol.OutputSites.readable;
 
@@ -38,7 +38,7 @@ public final class PathRules {
                     commonFolder(wanted, held), other.analyst(), other.id(), other.output()));
       }
     }
-    PublishedVersion newest = newestAt(state, request);
+    PublishedVersion newest = state.newestAt(request);
     if (newest.getRemoved() && readable(request.getSeen()) > 0) {
       // The look found an output, so it did not ask whose the folder is.
       return Optional.of(
@@ -86,27 +86,6 @@ public final class PathRules {
       slash = one.lastIndexOf('/', slash - 1);
     }
     return one.substring(0, slash + 1);
-  }
-
-  /**
-   * What the leader saw at the path, or what a job has published there while it looked. Of earlier
-   * jobs storage knows better, since someone may have deleted their manifests.
-   */
-  public static PublishedVersion newestAt(State state, ReserveJob request) {
-    long lookedAtMs = request.getSeen().getLookedAtMs();
-    PublishedVersion.Builder newest = request.getSeen().toBuilder();
-    for (Job other : state.byPath.at(request.getOutput())) {
-      if (lookedAtMs > 0
-          && other.endedAtMs >= lookedAtMs
-          && other.seal.getVersion() > newest.getVersion()
-          && other.output().equals(request.getOutput())) {
-        newest
-            .setVersion(other.seal.getVersion())
-            .setOwner(other.owner())
-            .setRemoved(other.removes());
-      }
-    }
-    return newest.build();
   }
 
   /** Why a job may not publish over what its path holds, or into its folder, if it may not. */

@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.state.outputs;
+package dev.mayfly.scheduler.core.state.rules;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Answer;
@@ -7,6 +7,7 @@ import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.LoggedSegments;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.stream.Stream;
 
 /** The rules for a query whose whole result is in the log. It is never published. */
@@ -18,7 +19,7 @@ public final class Answers {
     return state.level >= LoggedSegments.FIRST_LEVEL
         && job.output().startsWith(GatewayKeys.RESULTS)
         && !job.removes()
-        && !Receipts.isDue(job);
+        && !Result.needsReceipt(job);
   }
 
   /** Whether a job that has run all its stages can end so. */
@@ -27,10 +28,6 @@ public final class Answers {
         && job.badRecords == 0
         && !job.toPublish().isEmpty()
         && job.toPublish().stream().allMatch(ObjectRef::hasContent);
-  }
-
-  public static long bytesOf(Job job) {
-    return job.answer == null ? 0 : job.answer.getSerializedSize();
   }
 
   public static Answer of(Job job) {
@@ -50,7 +47,7 @@ public final class Answers {
     before(state, timeMs)
         .forEach(
             job -> {
-              state.answerBytes -= bytesOf(job);
+              state.answerBytes -= job.answerBytes();
               job.answer = null;
               job.pruned = true;
             });

@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.state.outputs;
+package dev.mayfly.scheduler.core.state.bucket;
 
 import dev.mayfly.proto.Receipt;
 import dev.mayfly.proto.ReserveJob;
@@ -8,7 +8,7 @@ import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.keys.SubmitKey;
+import dev.mayfly.scheduler.core.state.outputs.Lineage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,12 +21,6 @@ public final class Receipts {
   public static final int MOST = Lineage.MOST_RESULTS;
 
   private Receipts() {}
-
-  /** Nobody reads a printed result again, and a tombstone speaks for itself. */
-  public static boolean isDue(Job job) {
-    return SubmitKey.lasts(job.reservation)
-        || (!job.removes() && !job.output().startsWith(Layout.PRINTED));
-  }
 
   /** Where a job's receipt goes, if its seal calls for one. */
   public static Optional<ReceiptKey> keyOf(Job job) {

@@ -1,12 +1,11 @@
-package dev.mayfly.scheduler.core.state.keys;
+package dev.mayfly.scheduler.core.state.outputs;
 
 import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SpentKey;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
-import dev.mayfly.scheduler.core.state.outputs.Result;
+import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,8 @@ import java.util.TreeMap;
 
 /** The successes of keys whose {@linkplain KeyMarks marks} the leader has yet to store. */
 public final class SpentKeys {
-  private final State state;
+  private final Lineage lineage;
+  private final Map<String, Job> jobs;
 
   /** By the mark's name. The leader admits no lasting key while too many wait here. */
   private final NavigableMap<String, SpentKey> unmarked = new TreeMap<>();
@@ -27,8 +27,10 @@ public final class SpentKeys {
    */
   private final Map<SubmitKey, SpentKey> inherited = new LinkedHashMap<>();
 
-  public SpentKeys(State state) {
-    this.state = state;
+  /** Takes a live view of the history's jobs, by id. */
+  public SpentKeys(Lineage lineage, Map<String, Job> jobs) {
+    this.lineage = lineage;
+    this.jobs = jobs;
   }
 
   public int unmarkedCount() {
@@ -53,8 +55,7 @@ public final class SpentKeys {
   public void succeeded(Job job) {
     if (SubmitKey.lasts(job.reservation)) {
       add(
-          state
-              .lineage
+          lineage
               .of(job)
               .filter(result -> !result.isForeign())
               .orElseGet(() -> Result.sealedBy(0, job))
@@ -65,12 +66,11 @@ public final class SpentKeys {
   /** Notes that the bucket may lack the mark of any success that the log knows. */
   public void markAgain() {
     inherited.values().forEach(this::add);
-    state
-        .lineage
+    lineage
         .ofKnownJobs()
-        .filter(result -> result.needsMark() && state.wasReported(result))
+        .filter(result -> result.needsMark() && result.wasReported(jobs))
         .forEach(result -> add(result.success()));
-    state.jobs().stream().filter(job -> job.state == JobState.SUCCEEDED).forEach(this::succeeded);
+    jobs.values().stream().filter(job -> job.state == JobState.SUCCEEDED).forEach(this::succeeded);
   }
 
   public void confirm(List<String> names) {

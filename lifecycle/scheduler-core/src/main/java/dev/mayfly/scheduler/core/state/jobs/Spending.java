@@ -1,10 +1,8 @@
-package dev.mayfly.scheduler.core.state.cluster;
+package dev.mayfly.scheduler.core.state.jobs;
 
 import dev.mayfly.proto.SavedAccount;
 import dev.mayfly.proto.SavedSpending;
 import dev.mayfly.proto.SpendingCap;
-import dev.mayfly.scheduler.core.state.jobs.Tally;
-import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Collections;
@@ -96,15 +94,16 @@ public final class Spending {
     return accounts.computeIfAbsent(analyst, _ -> SavedAccount.newBuilder().setAnalyst(analyst));
   }
 
-  public Verdict set(SpendingCap cap) {
+  /** Returns false if there is no room for another cap. */
+  public boolean set(SpendingCap cap) {
     if (!cap.hasDollars()) {
       caps.remove(cap.getAnalyst());
     } else if (caps.size() < MOST_CAPS || caps.containsKey(cap.getAnalyst())) {
       caps.put(cap.getAnalyst(), cap.getDollars());
     } else {
-      return Verdict.REFUSED;
+      return false;
     }
-    return Verdict.DONE;
+    return true;
   }
 
   public SavedSpending save() {

@@ -1,10 +1,11 @@
-package dev.mayfly.scheduler.core.state.outputs;
+package dev.mayfly.scheduler.core.state.bucket;
 
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.outputs.Result;
 import java.util.Comparator;
 import java.util.Optional;
 
