@@ -23,6 +23,8 @@ import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.HotBuckets;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.planner.steps.Duplicates;
 import dev.mayfly.operators.planner.steps.FirstRows;
 import dev.mayfly.operators.planner.steps.GroupStages;
@@ -63,7 +65,7 @@ final class Compiler {
   private final Sizes sizes;
   private final Exchanges exchanges;
   private final Joins joins;
-  private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
+  private final Map<Plan.Shared, Sent> kept = new HashMap<>();
 
   /** The windows whose rows go on to one of the same keys and order that needs all peers. */
   private final Set<Plan.Window> followed = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -159,7 +161,7 @@ final class Compiler {
   private Flow keep(Plan.Internal plan, PartStep.Keep keep) {
     Grouping grouping = keep.grouping();
     List<Type> types = plan.schema().types();
-    Exchanges.Shuffle shuffle = new Exchanges.Shuffle(keep.by(), sizes.bytes(plan), grouping);
+    Shuffle shuffle = new Shuffle(keep.by(), sizes.bytes(plan), grouping);
     Flow flow =
         exchanges
             .shuffleWith(keep.stored(), compile(plan.input(), Consumer.SENDS), shuffle)
@@ -204,7 +206,7 @@ final class Compiler {
   }
 
   private Flow shared(Plan.Shared shared) {
-    Exchanges.Sent rows = kept.get(shared);
+    Sent rows = kept.get(shared);
     if (rows == null) {
       rows =
           exchanges.sendAnywhere(
@@ -266,7 +268,7 @@ final class Compiler {
       }
       flow =
           exchanges.shuffle(
-              flow, new Exchanges.Shuffle(List.of(), sizes.bytes(sort), null), Measured::heapBytes);
+              flow, new Shuffle(List.of(), sizes.bytes(sort), null), Measured::heapBytes);
     }
     return flow.then(new Sort.Spec(types, sort.keys(), sort.offset(), end), types)
         .named("sort")

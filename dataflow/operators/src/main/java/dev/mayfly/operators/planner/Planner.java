@@ -10,7 +10,6 @@ import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.planner.estimates.Sizes;
-import dev.mayfly.operators.planner.inputs.ColumnReads;
 import dev.mayfly.operators.planner.inputs.FolderFilters;
 import dev.mayfly.operators.planner.inputs.Listings;
 import dev.mayfly.operators.planner.inputs.Previews;
@@ -144,7 +143,7 @@ public final class Planner {
       previews.add(listings.newPreviews());
       typed.add(Rewrites.typed(NestedKeys.apply(way.output().plan()), previews.getLast()));
     }
-    listings.start(typed);
+    listings.start(typed.stream().map(Rewrites::withFiltersOnScans).toList());
     Scans scans = new Scans(listings, previews, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
     List<Round.Result> results = new ArrayList<>();
@@ -176,7 +175,7 @@ public final class Planner {
 
   /** A plan's scans. No row that fails the conditions of each can change its result. */
   public static List<Plan.Scan> scansOf(Plan plan) {
-    return ColumnReads.scans(withConditionsOnScans(plan)).stream()
+    return Plans.scans(withConditionsOnScans(plan)).stream()
         .map(scan -> scan.withConditions(scan.conditions().stream().distinct().toList()))
         .toList();
   }
@@ -188,7 +187,7 @@ public final class Planner {
 
   /** A plan's scans, each with only the columns that can change its result. */
   public static List<Plan.Scan> prunedScansOf(Plan plan) {
-    return ColumnReads.scans(ColumnPruning.apply(Repeats.apply(plan)));
+    return Plans.scans(ColumnPruning.apply(Repeats.apply(plan)));
   }
 
   /** The same rows, which are computed once however many steps read them. */

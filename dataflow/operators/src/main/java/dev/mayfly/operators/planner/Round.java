@@ -85,7 +85,7 @@ final class Round implements PlanningTask {
         new Round(job, new Stages.History(size), List.of(), 0, 0)
             .run(Map.of(), Integer.MAX_VALUE, 0, () -> false);
     int width = trial.stream().mapToInt(stage -> stage.tasks().size()).max().orElse(0);
-    Forecast.note(trial, job.scans());
+    Forecast.note(trial, job.scans()::inputs);
     job.scans().pin();
     return new Round(job, new Stages.History(size.settle()), List.of(), width, trial.size())
         .run(Map.of(), Integer.MAX_VALUE, 0, job.scans()::canWait);

@@ -6,6 +6,8 @@ import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.planner.stages.Stages;
 import dev.mayfly.operators.sort.Gathering;
 import dev.mayfly.operators.sort.Sort;
@@ -31,9 +33,9 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
    * Only a measure shows a hot key, so it takes one wherever there may be enough for several
    * pieces.
    */
-  private Flow exchange(Flow flow, Exchanges.Shuffle shuffle) {
+  private Flow exchange(Flow flow, Shuffle shuffle) {
     boolean cheap = exchanges.isCheap(flow, shuffle) && shuffle.estimate() < 4 * LEAST_PIECE;
-    Exchanges.Sent sent = exchanges.sendByKeys(flow, shuffle, cheap);
+    Sent sent = exchanges.sendByKeys(flow, shuffle, cheap);
     if (!exchanges.measures(!cheap)) {
       return exchanges.readGuessed(sent);
     }
@@ -51,12 +53,14 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
   private Flow arrange(Flow rows, Plan plan, Destination.Arrangement wanted) {
     Flow flow = rows.then(wanted.keying(), wanted.types());
     if (wanted.summarizes()) {
-      var shuffle = new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan) / SUMMARY_PARTS, null);
+      var shuffle = new Shuffle(wanted.keys(), sizes.bytes(plan) / SUMMARY_PARTS, null);
       flow =
-          sizes.staysInOneTask(flow) ? flow : exchanges.shuffle(flow, shuffle, Measured::heapBytes);
+          sizes.staysInOneTask(flow.width())
+              ? flow
+              : exchanges.shuffle(flow, shuffle, Measured::heapBytes);
       flow.unsplittable();
-    } else if (!wanted.keys().isEmpty() && !sizes.staysInOneTask(flow)) {
-      flow = exchange(flow, new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan), null));
+    } else if (!wanted.keys().isEmpty() && !sizes.staysInOneTask(flow.width())) {
+      flow = exchange(flow, new Shuffle(wanted.keys(), sizes.bytes(plan), null));
     }
 
     List<SortKey> order = wanted.order();

@@ -22,15 +22,22 @@ import java.util.stream.Collectors;
  * Guesses the part of some rows that conditions keep. The conditions on one column whose range is
  * known are tried on values that are spread evenly over it. Others get a figure for their kind.
  */
-final class Selectivity {
+public final class Selectivity {
   private static final int TRIED_VALUES = 512;
   private static final double OF_AN_EQUALITY = 0.1;
   private static final double OF_A_FUNCTION = 0.2;
   private static final double OF_ANY_OTHER = 0.5;
 
+  /**
+   * A join's side filters little if it keeps more than this part of its rows or of the other's
+   * keys.
+   */
+  public static final double MOST_KEPT = 0.6;
+
   private Selectivity() {}
 
-  static double of(List<Expr> conditions, IntFunction<Optional<LongSummaryStatistics>> ranges) {
+  public static double of(
+      List<Expr> conditions, IntFunction<Optional<LongSummaryStatistics>> ranges) {
     Map<BitSet, List<Expr>> byColumns =
         conditions.stream()
             .distinct()
@@ -49,7 +56,7 @@ final class Selectivity {
     return kept;
   }
 
-  static double of(Expr condition) {
+  public static double of(Expr condition) {
     return switch (condition) {
       case Expr.Literal _ -> 1;
       case Expr.Not not -> 1 - of(not.operand());
@@ -100,7 +107,7 @@ final class Selectivity {
   }
 
   /** How many values a range has room for. */
-  static double span(LongSummaryStatistics range) {
+  public static double span(LongSummaryStatistics range) {
     return (double) range.getMax() - (double) range.getMin() + 1;
   }
 }

@@ -3,10 +3,8 @@ package dev.mayfly.operators.planner.estimates;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.operators.exchange.Buckets;
-import dev.mayfly.operators.planner.inputs.Scans;
 import dev.mayfly.operators.planner.plans.PartStep;
 import dev.mayfly.operators.planner.plans.Plans;
-import dev.mayfly.operators.planner.stages.Flow;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -31,14 +29,29 @@ public final class Sizes {
   /** A chain of steps that each join the last with itself must not overflow the estimate. */
   private static final long MOST_SHARED_BYTES = 1L << 50;
 
-  private final Scans scans;
+  /** What is known of a job's tables, and of the slots that their scans share. */
+  public interface Inputs {
+    int slots();
+
+    /** Has a scan that is about to be compiled take only a part of the slots. */
+    void giveSlots(Plan.Scan scan, double part);
+
+    /** Roughly what a scan yields, as bytes of text. */
+    long bytes(Plan.Scan scan);
+
+    Estimate estimate(Plan.Scan scan);
+
+    long tasksWorthHaving(long bytes);
+  }
+
+  private final Inputs scans;
   private final Tuning tuning;
   private final IdentityHashMap<Plan, Long> ofShared = new IdentityHashMap<>();
 
   private final Estimates estimates;
   private boolean keepsParts;
 
-  public Sizes(Scans scans, Tuning tuning) {
+  public Sizes(Inputs scans, Tuning tuning) {
     this.scans = scans;
     this.tuning = tuning;
     this.estimates = newEstimates();
@@ -155,9 +168,9 @@ public final class Sizes {
     return Math.clamp(arePartitionsTuned() ? tuning.partitions() : guess, 1, Levels.MOST_TASKS);
   }
 
-  /** Whether one task may do it all, rather than feed an exchange. */
-  public boolean staysInOneTask(Flow flow) {
-    return flow.width() == 1 && tuning.partitions() <= 1;
+  /** Whether a flow of so many tasks may do it all, rather than feed an exchange. */
+  public boolean staysInOneTask(int width) {
+    return width == 1 && tuning.partitions() <= 1;
   }
 
   public boolean broadcasts(Plan.Join join) {

@@ -24,7 +24,7 @@ public final class ColumnReads {
   /** Allows what a rewritten plan reads. */
   public ColumnReads(Listings listings, Plan needed) {
     this.listings = listings;
-    for (Plan.Scan scan : scans(needed)) {
+    for (Plan.Scan scan : Plans.scans(needed)) {
       for (Folder folder : folders(scan)) {
         scan.columns().forEach(allowed.computeIfAbsent(folder, _ -> new BitSet())::set);
       }
@@ -33,7 +33,7 @@ public final class ColumnReads {
 
   /** Whether another plan reads no more than that. */
   public boolean cover(Plan other) {
-    for (Plan.Scan scan : scans(other)) {
+    for (Plan.Scan scan : Plans.scans(other)) {
       for (Folder folder : folders(scan)) {
         BitSet columns = allowed.get(folder);
         if (columns == null || !scan.columns().stream().allMatch(columns::get)) {
@@ -42,14 +42,6 @@ public final class ColumnReads {
       }
     }
     return true;
-  }
-
-  public static List<Plan.Scan> scans(Plan plan) {
-    return Plans.steps(plan).stream()
-        .filter(Plan.Scan.class::isInstance)
-        .map(Plan.Scan.class::cast)
-        .distinct()
-        .toList();
   }
 
   private List<Folder> folders(Plan.Scan scan) {

@@ -2,25 +2,34 @@ package dev.mayfly.operators.planner.inputs;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.FileSource;
+import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.Scan;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.operators.planner.estimates.Estimate;
+import dev.mayfly.operators.planner.estimates.Selectivity;
+import dev.mayfly.operators.planner.estimates.Sizes;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -55,7 +64,7 @@ public record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics
             Map.of(),
             recorder,
             OtherScans.NONE,
-            Scans.fieldIds(scan));
+            ScanOptions.fieldIds(scan));
     TaskGraph.Task all = TableFiles.of(files, options).whole();
     try (Scan footers = format.open(source, all.payload(), 0, all.end(), null)) {
       while (footers.next(1) != null) {
@@ -90,5 +99,34 @@ public record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics
       }
       return false;
     }
+  }
+
+  /** Guesses the rows of a scan that meet its conditions. Folders have chosen the files already. */
+  Estimate estimate(Plan.Scan scan, TableFiles files) {
+    Schema table = scan.table();
+    double all =
+        rowsPerByte() > 0
+            ? rowsPerByte() * (double) files.files().stream().mapToLong(InputFile::size).sum()
+            : (double) files.estimatedBytes() / (double) (Sizes.BYTES_PER_VALUE * table.size());
+    BitSet inFolders = new BitSet();
+    files.files().stream()
+        .limit(1)
+        .flatMap(file -> FolderColumns.pairs(file.folder()).stream())
+        .mapToInt(pair -> table.find(pair.getKey()))
+        .filter(column -> column >= 0)
+        .forEach(inFolders::set);
+    IntFunction<Optional<LongSummaryStatistics>> ranges =
+        column -> Optional.ofNullable(ranges().get(table.name(column)));
+    List<Expr> open =
+        scan.conditions().stream()
+            .filter(each -> !Exprs.columns(List.of(each)).intersects(inFolders))
+            .toList();
+    return new Estimate(
+        all * Selectivity.of(open, ranges),
+        all,
+        scan.columns().stream()
+            .map(column -> ranges.apply(column).map(Selectivity::span).orElse(all))
+            .toList(),
+        0);
   }
 }

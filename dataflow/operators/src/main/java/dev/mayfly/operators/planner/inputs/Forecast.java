@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner.inputs;
 import dev.mayfly.api.task.TaskGraph;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What the planner expects of a whole job, before any of it has been measured. */
 public final class Forecast {
@@ -27,10 +28,10 @@ public final class Forecast {
     return forecast;
   }
 
-  public static void note(List<TaskGraph.Stage> trial, Scans scans) {
+  public static void note(List<TaskGraph.Stage> trial, Supplier<List<Input>> inputs) {
     if (WANTED.isBound()) {
       WANTED.get().stages = trial;
-      WANTED.get().inputs = scans.inputs();
+      WANTED.get().inputs = inputs.get();
     }
   }
 

@@ -10,7 +10,7 @@ import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.listing.FileRuns;
-import dev.mayfly.operators.planner.rewrites.Rewrites;
+import dev.mayfly.operators.planner.plans.Plans;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -54,13 +54,13 @@ public final class Listings implements AutoCloseable {
 
   /**
    * Starts on the folders that any of a job's plans needs, and so must be given them all at once.
-   * Any plans with the same results can do with those. A failure is reported when a table's files
-   * are asked for.
+   * Their filters must be on their scans. Any plans with the same results can do with those. A
+   * failure is reported when a table's files are asked for.
    */
   public void start(List<Plan> plans) {
     // An index is asked only for each scan's final conditions, which spare most of its reads.
     plans.stream()
-        .flatMap(plan -> ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream())
+        .flatMap(plan -> Plans.scans(plan).stream())
         .filter(scan -> scan.index() == null)
         .collect(Collectors.groupingBy(Listings::tableOf, LinkedHashMap::new, Collectors.toList()))
         .values()
@@ -120,7 +120,7 @@ public final class Listings implements AutoCloseable {
   }
 
   private List<InputFile> ends(Plan.Scan scan) {
-    if (Scans.hidesRows(scan)) {
+    if (ScanOptions.hidesRows(scan)) {
       return List.of();
     }
     TableOptions options = TableOptions.parse(scan.options());
@@ -160,11 +160,11 @@ public final class Listings implements AutoCloseable {
     FileIndex index = scan.index();
     if (index != null) {
       return listings.computeIfAbsent(
-          List.of(index, scan.conditions(), Scans.hidesRows(scan)),
+          List.of(index, scan.conditions(), ScanOptions.hidesRows(scan)),
           _ ->
               threads.submit(
                   () ->
-                      Scans.hidesRows(scan)
+                      ScanOptions.hidesRows(scan)
                           ? index.filesOfPartitions(scan.conditions())
                           : index.files(scan.conditions())));
     }

@@ -94,7 +94,7 @@ public final class Previews {
     TableOptions options = TableOptions.parse(scan.options());
     List<InputFile> read = only(Syntax.PARQUET, scanned, options);
     List<InputFile> all = only(Syntax.PARQUET, table, options);
-    if (!looksIntoJson || Scans.fieldIds(scan) != null || read.isEmpty() || all.size() < 2) {
+    if (!looksIntoJson || ScanOptions.fieldIds(scan) != null || read.isEmpty() || all.size() < 2) {
       return Map::of;
     }
     TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);

@@ -1,9 +1,7 @@
 package dev.mayfly.operators.planner.inputs;
 
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
@@ -21,6 +19,7 @@ import dev.mayfly.operators.planner.estimates.Estimate;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.WholeTable;
 import dev.mayfly.operators.table.BoundsFilter;
 import dev.mayfly.operators.table.Head;
 import dev.mayfly.operators.table.TableSource;
@@ -40,13 +39,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Pins a job's inputs on the client and divides them into tasks. It travels to later rounds of
  * planning with the tables' sizes, and with the tasks of only those scans that have yet to start.
  */
-public final class Scans implements Serializable {
+public final class Scans implements Sizes.Inputs, Serializable {
   private static final long serialVersionUID = 1;
 
   private static final long LEAST_TASK_BYTES = 4 << 20;
@@ -121,7 +119,7 @@ public final class Scans implements Serializable {
   }
 
   /** One use of a table, which one flow reads, or several that each go on where the last ended. */
-  public final class Reading {
+  public final class Reading implements WholeTable {
     private final Plan.Scan scan;
     private final OtherScans others;
     private final Use use;
@@ -153,11 +151,12 @@ public final class Scans implements Serializable {
       return use.showsEveryColumn;
     }
 
+    @Override
     public long weight() {
       return use.weight;
     }
 
-    /** Whether its files take less time to parse than to fetch. Only the trial round may ask. */
+    @Override
     public boolean isPlainText() {
       TableOptions options = TableOptions.parse(scan.options());
       return files(scan).files().stream()
@@ -168,22 +167,23 @@ public final class Scans implements Serializable {
                       && kind.compression() == FileKind.Compression.NONE);
     }
 
+    @Override
     public boolean isParquet() {
       return use.isParquet;
     }
 
-    /** Starts a flow with the same tasks and rows as its last flow, which must come later. */
+    @Override
     public Flow beforehand() {
       return beforehand(scan);
     }
 
-    /** The same with only some of the columns. */
+    @Override
     public Flow beforehand(Plan.Scan narrower) {
       return new Reading(narrower, others, use, result)
           .flow(others.ofSample(), false, use.width, () -> List.copyOf(use.unstarted));
     }
 
-    /** Starts a flow over a little of the table from each of many places, before its last flow. */
+    @Override
     public Flow sample(int places, long weightEach) {
       // A compressed file can't be cut, so only a count of rows ends its task early.
       long rows = Math.ceilDiv(weightEach, Sizes.BYTES_PER_VALUE * scan.table().size());
@@ -222,9 +222,10 @@ public final class Scans implements Serializable {
           TableOptions.parse(scan.options()),
           jsonPaths(scan),
           use.shapes,
-          new BoundsFilter(scan.table(), hidesRows(scan) ? List.of() : scan.conditions()),
+          new BoundsFilter(
+              scan.table(), ScanOptions.hidesRows(scan) ? List.of() : scan.conditions()),
           beside,
-          fieldIds(scan));
+          ScanOptions.fieldIds(scan));
     }
 
     private Flow flow(
@@ -276,18 +277,20 @@ public final class Scans implements Serializable {
     atOnce = (int) Math.ceil(this.slots * listings.speeds().share());
   }
 
+  @Override
   public int slots() {
     return slots;
   }
 
   /** The scans of a union share the slots, so that they pass on no more than one scan would. */
+  @Override
   public void giveSlots(Plan.Scan scan, double part) {
     if (!pinned) {
       parts.put(scan, part);
     }
   }
 
-  /** Roughly what a scan yields, as bytes of text. */
+  @Override
   public long bytes(Plan.Scan scan) {
     return estimates.computeIfAbsent(
         scan,
@@ -297,8 +300,9 @@ public final class Scans implements Serializable {
                 / scan.table().size());
   }
 
+  @Override
   public Estimate estimate(Plan.Scan scan) {
-    return rows.computeIfAbsent(scan, _ -> Estimate.of(scan, files(scan), listings.footers(scan)));
+    return rows.computeIfAbsent(scan, _ -> listings.footers(scan).estimate(scan, files(scan)));
   }
 
   /** Finds the use of each scan that one round meets, given the number of its result. */
@@ -325,7 +329,7 @@ public final class Scans implements Serializable {
   }
 
   /** Call once a trial round has met every scan. */
-  List<Forecast.Input> inputs() {
+  public List<Forecast.Input> inputs() {
     return inOrder.stream()
         .map(
             scan -> {
@@ -337,15 +341,6 @@ public final class Scans implements Serializable {
                   files(scan).weight());
             })
         .toList();
-  }
-
-  static boolean hidesRows(Plan.Scan scan) {
-    return scan.options().containsKey(TableOptions.HIDES_ROWS);
-  }
-
-  static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
-    FileIndex index = scan.index();
-    return index == null || index.fields().isEmpty() ? null : List.copyOf(index.fields());
   }
 
   private static Map<String, List<JsonPath>> jsonPaths(Plan.Scan scan) {
@@ -402,6 +397,7 @@ public final class Scans implements Serializable {
   }
 
   /** Small tasks save time only if they run at once, and other jobs may leave few slots. */
+  @Override
   public long tasksWorthHaving(long bytes) {
     return Math.clamp(atOnce, bytes / THRIFTY_TASK_BYTES, bytes / LEAST_TASK_BYTES);
   }

@@ -51,7 +51,7 @@ public final class TextUses {
   }
 
   private Plan tellScans(Plan plan) {
-    if (!(plan instanceof Plan.Scan scan) || Scans.fieldIds(scan) != null) {
+    if (!(plan instanceof Plan.Scan scan) || ScanOptions.fieldIds(scan) != null) {
       return Plans.mapInputs(plan, this::tellScans);
     }
     Map<String, String> all = new HashMap<>(scan.options());

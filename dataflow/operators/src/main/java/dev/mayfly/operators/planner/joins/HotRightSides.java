@@ -10,11 +10,12 @@ import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.planner.plans.Plans;
+import dev.mayfly.operators.planner.rewrites.JoinKeys;
 import dev.mayfly.operators.planner.rewrites.OuterJoins;
 import dev.mayfly.operators.planner.stages.Exchanges;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
-import dev.mayfly.operators.planner.stages.Exchanges.Shuffle;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,7 +69,7 @@ record HotRightSides(Exchanges exchanges) {
             Plan.JoinKind.INNER,
             right.side(),
             left.side(),
-            JoinStrategies.nullSafety(join),
+            JoinKeys.nullSafety(join),
             condition.equals(Exprs.TRUE) ? null : condition,
             Exchanges.inletAsItIs(left, flow, false),
             0),
@@ -112,7 +113,7 @@ record HotRightSides(Exchanges exchanges) {
   /** Keeps the left rows that the join yields for having a match, or for having none. */
   private static Flow lookUp(Plan.Join join, Flow flow, Sent left, Sent matched) {
     int[] columns = Plans.toArray(deciding(join, left));
-    boolean[] nullSafe = Arrays.copyOf(JoinStrategies.nullSafety(join), columns.length);
+    boolean[] nullSafe = Arrays.copyOf(JoinKeys.nullSafety(join), columns.length);
     Arrays.fill(nullSafe, join.keys().size(), columns.length, true);
     Inlet inlet = Exchanges.inletAsItIs(matched, flow, false);
     flow.then(

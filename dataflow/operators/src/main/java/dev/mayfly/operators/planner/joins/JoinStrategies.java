@@ -17,12 +17,15 @@ import dev.mayfly.operators.planner.estimates.Estimates;
 import dev.mayfly.operators.planner.estimates.Levels;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
+import dev.mayfly.operators.planner.rewrites.JoinKeys;
 import dev.mayfly.operators.planner.rewrites.JoinRewrites;
 import dev.mayfly.operators.planner.stages.Consumer;
 import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.HotBuckets;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.planner.stages.Stages;
 import dev.mayfly.operators.row.Filter;
 import java.io.Serializable;
@@ -76,7 +79,7 @@ final class JoinStrategies {
   private final Estimates estimates;
   private final Costs costs;
   private final long taskMemory;
-  private final Set<Exchanges.Sent> undivided = new HashSet<>();
+  private final Set<Sent> undivided = new HashSet<>();
 
   JoinStrategies(
       Stages stages,
@@ -116,7 +119,7 @@ final class JoinStrategies {
    *
    * @param leftIsSent whether the join is sure to be partitioned
    */
-  Exchanges.Sent sendRight(Plan.Join join, Flow right, boolean leftIsSent) {
+  Sent sendRight(Plan.Join join, Flow right, boolean leftIsSent) {
     List<Integer> keys = right.addColumns(keys(join, Plan.JoinKey::right));
     long bytes = sizes.bytes(join.right());
     double rows = estimates.of(join.right()).rows();
@@ -130,7 +133,7 @@ final class JoinStrategies {
           ? exchanges.sendLargeSide(right, withoutNeedlessRows(join, right, keys))
           : exchanges.sendSide(right, keys, bytes);
     }
-    Exchanges.Sent sent = exchanges.send(right, new Exchanges.Shuffle(keys, bytes, null), 1);
+    Sent sent = exchanges.send(right, new Shuffle(keys, bytes, null), 1);
     undivided.add(sent);
     return sent;
   }
@@ -140,7 +143,7 @@ final class JoinStrategies {
   }
 
   /** Null is often the hottest key, and matches nothing. Where only keys count, one row will do. */
-  private Exchanges.Shuffle withoutNeedlessRows(Plan.Join join, Flow right, List<Integer> keys) {
+  private Shuffle withoutNeedlessRows(Plan.Join join, Flow right, List<Integer> keys) {
     List<Expr> columns = Plans.identity(right.types());
     List<Expr> known =
         IntStream.range(0, keys.size())
@@ -152,7 +155,7 @@ final class JoinStrategies {
     }
     boolean onlyKeysCount =
         !keys.isEmpty() && !join.kind().yieldsRight() && join.condition().equals(Exprs.TRUE);
-    return new Exchanges.Shuffle(
+    return new Shuffle(
         keys,
         sizes.bytes(join.right()),
         onlyKeysCount ? new Grouping(right.types(), List.of(), false) : null);
@@ -167,9 +170,9 @@ final class JoinStrategies {
   }
 
   /** Divides a side that was wrongly expected to be broadcast, or every task would load it all. */
-  private Exchanges.Sent inBuckets(StoredSide right) {
+  private Sent inBuckets(StoredSide right) {
     StoredSide.Size size = right.size();
-    Exchanges.Sent sent = right.sent;
+    Sent sent = right.sent;
     if (!undivided.contains(sent) || size == null || size.rows() <= Batch.ROWS) {
       return sent;
     }
@@ -181,14 +184,13 @@ final class JoinStrategies {
         || sizes.bytes(join) > costs.guessedBytes();
   }
 
-  Exchanges.Sent sendLeft(Plan.Join join, Flow left) {
+  Sent sendLeft(Plan.Join join, Flow left) {
     List<Integer> keys = left.addColumns(keys(join, Plan.JoinKey::left));
-    return exchanges.sendByKeys(
-        left, new Exchanges.Shuffle(keys, sizes.bytes(join.left()), null), false);
+    return exchanges.sendByKeys(left, new Shuffle(keys, sizes.bytes(join.left()), null), false);
   }
 
   /** Starts the flow of a join whose left side has been sent too. */
-  Flow joinStored(Plan.Join join, Consumer consumer, Exchanges.Sent left, StoredSide right) {
+  Flow joinStored(Plan.Join join, Consumer consumer, Sent left, StoredSide right) {
     Choice choice = new Choice(false, right.measure(stages, estimates).tableBytes());
     return joinSent(join, left, right.sent, choice, consumer.streams(left.shuffle().keys()));
   }
@@ -200,7 +202,7 @@ final class JoinStrategies {
     HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
     boolean grouped = left.isGroupedBy(leftKeys) && !hasAHotKey(join, right);
     Choice choice = choose(join, left, grouped, right);
-    Exchanges.Sent sent = choice.broadcast() ? right.sent : inBuckets(right);
+    Sent sent = choice.broadcast() ? right.sent : inBuckets(right);
     if (!choice.broadcast() && !grouped) {
       return search
           .find(sent, choice.tableBytes())
@@ -221,7 +223,7 @@ final class JoinStrategies {
         && !hotOnTheRight(join, right.sent).isEmpty();
   }
 
-  private BucketSet hotOnTheRight(Plan.Join join, Exchanges.Sent right) {
+  private BucketSet hotOnTheRight(Plan.Join join, Sent right) {
     return HotRightSides.canTurn(join) && right.shuffle().grouping() == null
         ? hotBuckets.of(right, HotBuckets.Remedy.ANOTHER_EXCHANGE)
         : BucketSet.ALL.others();
@@ -232,7 +234,7 @@ final class JoinStrategies {
       Plan.Join join, Flow flow, List<Integer> keys, HotKeys.Found hot, Choice choice) {
     List<Type> types = flow.types();
     hot.mark(flow, keys);
-    IntFunction<Exchanges.Sent> cold = exchanges.divert(flow, types, byKeys(join, keys, choice));
+    IntFunction<Sent> cold = exchanges.divert(flow, types, byKeys(join, keys, choice));
     Inlet inlet = Exchanges.inletAsItIs(hot.rows(), flow, true);
     return addJoin(
             join, flow.named("join hot keys"), keys, hot.right().side(), inlet, hot.rowsBytes())
@@ -241,10 +243,9 @@ final class JoinStrategies {
             stage -> joinSent(join, cold.apply(stage), hot.right(), choice, true));
   }
 
-  private Exchanges.Shuffle byKeys(Plan.Join join, List<Integer> keys, Choice choice) {
+  private Shuffle byKeys(Plan.Join join, List<Integer> keys, Choice choice) {
     // However small the left is, there must be tasks enough to hold the right.
-    return new Exchanges.Shuffle(
-        keys, Math.max(sizes.bytes(join.left()), choice.tableBytes()), null);
+    return new Shuffle(keys, Math.max(sizes.bytes(join.left()), choice.tableBytes()), null);
   }
 
   private static boolean maySwap(Plan.Join join, Choice choice) {
@@ -252,18 +253,13 @@ final class JoinStrategies {
   }
 
   private Flow partitionBoth(
-      Plan.Join join,
-      Flow flow,
-      List<Integer> keys,
-      Exchanges.Sent right,
-      Choice choice,
-      boolean streams) {
+      Plan.Join join, Flow flow, List<Integer> keys, Sent right, Choice choice, boolean streams) {
     List<Integer> rightKeys = right.shuffle().keys();
-    Exchanges.Shuffle shuffle = byKeys(join, keys, choice);
+    Shuffle shuffle = byKeys(join, keys, choice);
     boolean likelySwaps =
         maySwap(join, choice) && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
     boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
-    Exchanges.Sent left =
+    Sent left =
         cheap ? exchanges.sendByKeys(flow, shuffle, true) : exchanges.sendLeftSide(flow, shuffle);
     if (!exchanges.measures(!cheap)) {
       return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
@@ -272,8 +268,7 @@ final class JoinStrategies {
   }
 
   /** Once both sides of an inner join are measured, the table is built from the smaller. */
-  private Flow joinSent(
-      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean streams) {
+  private Flow joinSent(Plan.Join join, Sent left, Sent right, Choice choice, boolean streams) {
     List<Integer> keys = left.shuffle().keys();
     long leftBytes = stages.decide(() -> tableBytes(left));
     if (!maySwap(join, choice) || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
@@ -289,12 +284,7 @@ final class JoinStrategies {
   }
 
   private Flow joinMeasured(
-      Plan.Join join,
-      Exchanges.Sent left,
-      long leftBytes,
-      Exchanges.Sent right,
-      long rightBytes,
-      boolean streams) {
+      Plan.Join join, Sent left, long leftBytes, Sent right, long rightBytes, boolean streams) {
     // The size of a right side that was not measured is zero.
     BucketSet hot =
         rightBytes > 0
@@ -305,7 +295,7 @@ final class JoinStrategies {
       return joinByBuckets(join, left, leftBytes, right, rightBytes, streams);
     }
     List<Flow> flows = new ArrayList<>(new HotRightSides(exchanges).join(join, left, right, hot));
-    Exchanges.Sent others = right.only(hot.others());
+    Sent others = right.only(hot.others());
     long othersBytes = stages.decide(() -> Math.max(1, tableBytes(others)));
     flows.add(
         joinByBuckets(join, left.only(hot.others()), leftBytes, others, othersBytes, streams));
@@ -313,12 +303,7 @@ final class JoinStrategies {
   }
 
   private Flow joinByBuckets(
-      Plan.Join join,
-      Exchanges.Sent left,
-      long leftBytes,
-      Exchanges.Sent right,
-      long rightBytes,
-      boolean streams) {
+      Plan.Join join, Sent left, long leftBytes, Sent right, long rightBytes, boolean streams) {
     boolean skewed = !hotBuckets.of(left, HotBuckets.Remedy.ANOTHER_EXCHANGE).isEmpty();
     Levels.Table table =
         streams && rightBytes > 0 ? stages.decide(() -> stages.measure(right).asTable()) : null;
@@ -336,7 +321,7 @@ final class JoinStrategies {
         new Choice(false, rightBytes));
   }
 
-  private long tableBytes(Exchanges.Sent side) {
+  private long tableBytes(Sent side) {
     return stages.measure(side).joinTableBytes(side.side());
   }
 
@@ -373,7 +358,7 @@ final class JoinStrategies {
       Plan.Join join,
       Flow flow,
       List<Integer> leftKeys,
-      Exchanges.Sent sent,
+      Sent sent,
       List<Integer> rightKeys,
       Choice choice) {
     Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
@@ -406,15 +391,6 @@ final class JoinStrategies {
         : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS);
   }
 
-  /** For each key, whether null matches null. */
-  static boolean[] nullSafety(Plan.Join join) {
-    boolean[] nullSafe = new boolean[join.keys().size()];
-    for (int key = 0; key < nullSafe.length; key++) {
-      nullSafe[key] = join.keys().get(key).nullSafe();
-    }
-    return nullSafe;
-  }
-
   /** Adds the join itself, and then drops the key columns that were computed for it. */
   private static Flow addJoin(
       Plan.Join join,
@@ -435,7 +411,7 @@ final class JoinStrategies {
                 join.kind(),
                 left,
                 right,
-                nullSafety(join),
+                JoinKeys.nullSafety(join),
                 condition.equals(Exprs.TRUE) ? null : condition,
                 inlet,
                 reservedBytes),

@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.planner.estimates.Estimate;
 import dev.mayfly.operators.planner.estimates.Estimates;
+import dev.mayfly.operators.planner.estimates.Selectivity;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.rewrites.JoinRewrites;
@@ -81,9 +82,9 @@ public final class Joins {
     }
     Estimate left = sizes.estimate(join.left());
     Estimate right = sizes.estimate(join.right());
-    return (left.kept() <= KeyFilters.MOST_KEPT || sizes.isTrivial(join.left()))
+    return (left.kept() <= Selectivity.MOST_KEPT || sizes.isTrivial(join.left()))
         && left.rows() < DOUBT * right.work()
-        && (left.grouped() < right.work() || right.kept() > KeyFilters.MOST_KEPT);
+        && (left.grouped() < right.work() || right.kept() > Selectivity.MOST_KEPT);
   }
 
   private static double rowBytes(Plan plan) {

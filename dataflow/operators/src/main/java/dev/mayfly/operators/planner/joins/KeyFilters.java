@@ -7,10 +7,12 @@ import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.planner.estimates.Estimate;
 import dev.mayfly.operators.planner.estimates.Estimates;
+import dev.mayfly.operators.planner.estimates.Selectivity;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.Sent;
 import dev.mayfly.operators.planner.stages.Stages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * every attempt of every task drops the same keys. See journal/joins-that-filter-scans.md.
  */
 public final class KeyFilters {
-  /** A side filters little if it keeps more than this part of its rows or of the other's keys. */
-  public static final double MOST_KEPT = 0.6;
 
   /** Filters get this part of the room for tables, so that some is left for the joins. */
   private static final int ROOM_PARTS = 3;
@@ -195,7 +195,7 @@ public final class KeyFilters {
     return stages.decide(
         () ->
             isNarrow(filter)
-                && kept(filter, step) <= MOST_KEPT * before
+                && kept(filter, step) <= Selectivity.MOST_KEPT * before
                 && isQuickToLoad(
                     filter.side(), estimates.of(step).rows(), Math.min(flow.width(), sizes.slots()))
                 && flow.reservedBytes() + size.tableBytes()
@@ -206,11 +206,11 @@ public final class KeyFilters {
   private boolean isNarrow(KeyFilter filter) {
     Estimate side = estimates.of(filter.side().plan);
     return sizes.isTrivial(filter.side().plan)
-        || side.rows() <= MOST_KEPT * side.values().get(filter.stored());
+        || side.rows() <= Selectivity.MOST_KEPT * side.values().get(filter.stored());
   }
 
   private void add(KeyFilter filter, Flow flow) {
-    Exchanges.Sent sent = filter.side().sent;
+    Sent sent = filter.side().sent;
     int first = flow.readBesideOthers(sent.stages());
     JoinSpec semi =
         new JoinSpec(

@@ -2,8 +2,8 @@ package dev.mayfly.operators.planner.joins;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.estimates.Estimates;
-import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Sent;
 import dev.mayfly.operators.planner.stages.Stages;
 import java.io.Serializable;
 import java.util.List;
@@ -17,14 +17,14 @@ final class StoredSide {
   record Size(long rows, long bytes, long tableBytes) implements Serializable {}
 
   final Plan plan;
-  final Exchanges.Sent sent;
+  final Sent sent;
 
   /** What its own rows have passed. */
   final List<KeyFilter> passed;
 
   private @Nullable Size size;
 
-  StoredSide(Plan plan, Exchanges.Sent sent, List<KeyFilter> passed) {
+  StoredSide(Plan plan, Sent sent, List<KeyFilter> passed) {
     this.plan = plan;
     this.sent = sent;
     this.passed = passed;

@@ -275,4 +275,12 @@ public final class Plans {
         || (from.isFloating() && to.isFloating())
         || (from.kind().hasSeconds() && to.hasDate());
   }
+
+  public static List<Plan.Scan> scans(Plan plan) {
+    return Plans.steps(plan).stream()
+        .filter(Plan.Scan.class::isInstance)
+        .map(Plan.Scan.class::cast)
+        .distinct()
+        .toList();
+  }
 }

@@ -73,4 +73,13 @@ public final class JoinKeys {
     }
     return all;
   }
+
+  /** For each key, whether null matches null. */
+  public static boolean[] nullSafety(Plan.Join join) {
+    boolean[] nullSafe = new boolean[join.keys().size()];
+    for (int key = 0; key < nullSafe.length; key++) {
+      nullSafe[key] = join.keys().get(key).nullSafe();
+    }
+    return nullSafe;
+  }
 }

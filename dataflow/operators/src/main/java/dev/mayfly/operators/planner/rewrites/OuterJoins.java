@@ -4,8 +4,8 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.estimates.Costs;
+import dev.mayfly.operators.planner.estimates.Selectivity;
 import dev.mayfly.operators.planner.estimates.Sizes;
-import dev.mayfly.operators.planner.joins.KeyFilters;
 import dev.mayfly.operators.planner.plans.Plans;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ public record OuterJoins(Sizes sizes, Costs costs, Predicate<Plan.Scan> isParque
     }
     // The keys of a filtered left side keep most right rows from being stored in any case.
     return sizes.estimate(join.right()).kept() >= LEAST_KEPT
-        && sizes.estimate(join.left()).kept() > KeyFilters.MOST_KEPT;
+        && sizes.estimate(join.left()).kept() > Selectivity.MOST_KEPT;
   }
 
   private static Plan turned(Plan.Join join) {

@@ -67,7 +67,7 @@ public final class Rewrites {
                         && Plans.inputs(step).stream()
                             .anyMatch(
                                 side -> sizes.bytes(side) > costs.guessedBytes() / SMALL_PARTS))) {
-      ColumnReads.scans(plan).forEach(listings::startFooters);
+      Plans.scans(plan).forEach(listings::startFooters);
     }
   }
 

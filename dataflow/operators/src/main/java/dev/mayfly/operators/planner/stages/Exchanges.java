@@ -6,7 +6,6 @@ import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.BucketSet;
 import dev.mayfly.operators.exchange.Buckets;
-import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.exchange.Diversion;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
@@ -15,7 +14,6 @@ import dev.mayfly.operators.exchange.MergeSource;
 import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
 import dev.mayfly.operators.exchange.StoredSegment;
-import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
@@ -61,65 +59,6 @@ public final class Exchanges {
   private static final int FEW_SEGMENTS = 16;
   private static final int MOST_LEVELS = 4;
   private static final int MOST_SORTED_COLUMNS = 4;
-
-  /**
-   * How to send rows on.
-   *
-   * @param keys the columns to partition by; none brings all rows to one task
-   * @param estimate the guessed size of the rows
-   * @param grouping how to aggregate them first, if at all
-   */
-  public record Shuffle(List<Integer> keys, long estimate, @Nullable Grouping grouping) {}
-
-  /**
-   * The exchange of one closed stage, or of the two that a forked flow became.
-   *
-   * @param diverted whether it is the rows that left the flow before its sink
-   * @param shuffle the one that a merger would repeat
-   * @param stored its segments that an earlier job wrote
-   * @param part the buckets that count. Any but all must be measured to be read
-   */
-  public record Sent(
-      List<Integer> stages,
-      boolean diverted,
-      int producers,
-      List<Type> types,
-      int buckets,
-      Shuffle shuffle,
-      List<Contents> stored,
-      BucketSet part) {
-    Sent(
-        List<Integer> stages,
-        boolean diverted,
-        int producers,
-        List<Type> types,
-        int buckets,
-        Shuffle shuffle) {
-      this(stages, diverted, producers, types, buckets, shuffle, List.of(), BucketSet.ALL);
-    }
-
-    /** Its rows in the buckets that cover these. It must be whole. */
-    public Sent only(BucketSet some) {
-      return new Sent(
-          stages, diverted, producers, types, buckets, shuffle, stored, some.covering(buckets));
-    }
-
-    /** The same rows, for one task to read. */
-    public Sent forOneTask() {
-      return new Sent(
-          stages,
-          diverted,
-          producers,
-          types,
-          buckets,
-          new Shuffle(List.of(), shuffle.estimate(), null));
-    }
-
-    /** As a join's side, on the keys that it was sent by. */
-    public JoinSpec.Side side() {
-      return new JoinSpec.Side(types, Plans.toArray(shuffle.keys()));
-    }
-  }
 
   private record Narrowed(Sent sent, Foreseen foreseen) {}
 

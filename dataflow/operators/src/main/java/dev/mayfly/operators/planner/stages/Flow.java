@@ -10,7 +10,6 @@ import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
-import dev.mayfly.operators.planner.inputs.Scans;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
@@ -133,7 +132,7 @@ public final class Flow {
   }
 
   /** Notes that its source is all of this table. */
-  public Flow scanning(Scans.Reading reading) {
+  public Flow scanning(WholeTable reading) {
     only().scan(reading);
     return this;
   }
@@ -144,7 +143,7 @@ public final class Flow {
   }
 
   /** The table that its one source reads whole. */
-  Optional<Scans.Reading> scanned() {
+  Optional<WholeTable> scanned() {
     return pipes.size() == 1 ? only().scanned() : Optional.empty();
   }
 
@@ -168,7 +167,7 @@ public final class Flow {
   }
 
   /** The table that streams through it, unless some of those rows have left it. */
-  public Optional<Scans.Reading> table() {
+  public Optional<WholeTable> table() {
     return fork == null && canBeSplit() ? scanned() : Optional.empty();
   }
 

@@ -3,7 +3,6 @@ package dev.mayfly.operators.planner.stages;
 import dev.mayfly.operators.exchange.BucketSet;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.planner.estimates.Sizes;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
 import java.util.Arrays;
 import java.util.BitSet;
 

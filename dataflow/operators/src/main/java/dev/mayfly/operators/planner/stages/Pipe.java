@@ -14,7 +14,6 @@ import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.planner.estimates.Levels;
-import dev.mayfly.operators.planner.inputs.Scans;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.Project;
 import dev.mayfly.operators.sort.Ranges;
@@ -68,7 +67,7 @@ public final class Pipe {
   /** No filter is combined with one before this place. */
   private int marked;
 
-  private Scans.@Nullable Reading table;
+  private @Nullable WholeTable table;
 
   /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
   private List<Integer> partitionedBy = List.of();
@@ -130,7 +129,7 @@ public final class Pipe {
     return operators.stream().skip(operator).mapToLong(Operator.Spec::reservedBytes).sum();
   }
 
-  void scan(Scans.Reading reading) {
+  void scan(WholeTable reading) {
     table = reading;
   }
 
@@ -139,7 +138,7 @@ public final class Pipe {
     table = null;
   }
 
-  Optional<Scans.Reading> scanned() {
+  Optional<WholeTable> scanned() {
     return Optional.ofNullable(table);
   }
 

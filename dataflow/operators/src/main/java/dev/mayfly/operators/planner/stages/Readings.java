@@ -5,7 +5,6 @@ import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.planner.estimates.Levels;
 import dev.mayfly.operators.planner.estimates.Sizes;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;

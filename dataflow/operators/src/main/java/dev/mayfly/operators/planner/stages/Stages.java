@@ -159,7 +159,7 @@ public final class Stages {
   /**
    * What an exchange holds, which no closed stage reads yet. It pauses if that has still to run.
    */
-  public Measured measure(Exchanges.Sent sent) {
+  public Measured measure(Sent sent) {
     List<Contents> segments = new ArrayList<>(sent.stored());
     for (int stage : sent.stages()) {
       List<Contents> known = measured.get(stage);

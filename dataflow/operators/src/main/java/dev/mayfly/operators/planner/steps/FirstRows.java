@@ -13,6 +13,7 @@ import dev.mayfly.operators.planner.inputs.Scans;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.Sent;
 import dev.mayfly.operators.planner.stages.Stages;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.sort.Sort;
@@ -76,14 +77,14 @@ public final class FirstRows {
    * misspelled, any part of the table may be the only one that has it, so none is held back.
    */
   private Flow gather(Plan.Sort sort, Scans.Reading table, boolean spelledRightly) {
-    List<Exchanges.Sent> waves = new ArrayList<>();
+    List<Sent> waves = new ArrayList<>();
     long found = 0;
     for (int tasks = 1;
         spelledRightly && found < sort.end() && isWorthAWave(sort, table, tasks);
         tasks *= GROWTH) {
       Flow wave = firstOfEach(sort, table.front(tasks, taskBytes), waves.size());
       // Splits would spread it over every idle slot.
-      Exchanges.Sent sent = exchanges.sendAnywhere(wave.unsplittable(), sizes.bytes(sort));
+      Sent sent = exchanges.sendAnywhere(wave.unsplittable(), sizes.bytes(sort));
       waves.add(sent);
       found += stages.decide(() -> stages.measure(sent).rows());
     }

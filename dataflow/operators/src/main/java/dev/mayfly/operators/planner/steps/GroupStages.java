@@ -9,11 +9,11 @@ import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Exchanges;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
-import dev.mayfly.operators.planner.stages.Exchanges.Shuffle;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.HotBuckets;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.sort.Clusters;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +38,7 @@ public record GroupStages(
     if (!needsStates && rows.isApartBy(keys)) {
       return rows.eachBranch(branch -> group(branch, grouping, aggregate, preferred));
     }
-    if (!needsStates && (sizes.staysInOneTask(rows) || rows.holdsEachGroup(keys))) {
+    if (!needsStates && (sizes.staysInOneTask(rows.width()) || rows.holdsEachGroup(keys))) {
       return finish(rows, grouping, aggregate);
     }
     List<Integer> by = !preferred.isEmpty() && keys.containsAll(preferred) ? preferred : keys;

@@ -1,10 +1,10 @@
 package dev.mayfly.operators.planner.steps;
 
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.inputs.Scans;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.rewrites.ColumnPruning;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.WholeTable;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,7 +19,7 @@ final class KeyScans {
    * @param times how many times as many columns it must read for its rows as for these
    */
   static Optional<Flow> of(Plan step, Flow rows, List<Integer> columns, int times) {
-    Optional<Scans.Reading> table = rows.table().filter(Scans.Reading::isParquet);
+    Optional<WholeTable> table = rows.table().filter(WholeTable::isParquet);
     if (table.isEmpty() || step.streamedScan().isEmpty() || columns.isEmpty()) {
       return Optional.empty();
     }

@@ -17,6 +17,7 @@ import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Exchanges;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.Measured;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.row.Repeat;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.window.Percentiles;
@@ -152,8 +153,7 @@ public record PercentileStages(Exchanges exchanges, Costs costs) {
   }
 
   private Flow shuffle(Flow flow, List<Integer> by, long inputBytes, Grouping grouping) {
-    return exchanges.shuffle(
-        flow, new Exchanges.Shuffle(by, inputBytes / 2, grouping), Measured::heapBytes);
+    return exchanges.shuffle(flow, new Shuffle(by, inputBytes / 2, grouping), Measured::heapBytes);
   }
 
   /** Gives each value a copy of the rows. The other aggregates see only the first copy. */

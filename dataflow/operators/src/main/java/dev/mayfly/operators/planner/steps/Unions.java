@@ -2,8 +2,8 @@ package dev.mayfly.operators.planner.steps;
 
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.stages.Exchanges;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
 import dev.mayfly.operators.planner.stages.Flow;
+import dev.mayfly.operators.planner.stages.Sent;
 import java.util.ArrayList;
 import java.util.List;
 

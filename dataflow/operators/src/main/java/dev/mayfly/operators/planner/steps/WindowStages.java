@@ -11,12 +11,12 @@ import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.estimates.Sizes;
 import dev.mayfly.operators.planner.plans.Plans;
 import dev.mayfly.operators.planner.stages.Exchanges;
-import dev.mayfly.operators.planner.stages.Exchanges.Sent;
-import dev.mayfly.operators.planner.stages.Exchanges.Shuffle;
 import dev.mayfly.operators.planner.stages.Flow;
 import dev.mayfly.operators.planner.stages.HotBuckets;
 import dev.mayfly.operators.planner.stages.Measured;
 import dev.mayfly.operators.planner.stages.Pipe;
+import dev.mayfly.operators.planner.stages.Sent;
+import dev.mayfly.operators.planner.stages.Shuffle;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.sort.Clusters;
 import dev.mayfly.operators.sort.Sort;
@@ -257,7 +257,7 @@ public record WindowStages(
   }
 
   private boolean isGrouped(Flow rows, List<Integer> keys) {
-    return sizes.staysInOneTask(rows) || rows.holdsEachGroup(keys);
+    return sizes.staysInOneTask(rows.width()) || rows.holdsEachGroup(keys);
   }
 
   private Flow byKeys(Flow rows, List<Integer> keys, long bytes) {
