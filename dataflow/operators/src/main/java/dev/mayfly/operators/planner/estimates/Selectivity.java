@@ -56,7 +56,7 @@ public final class Selectivity {
     return kept;
   }
 
-  public static double of(Expr condition) {
+  static double of(Expr condition) {
     return switch (condition) {
       case Expr.Literal _ -> 1;
       case Expr.Not not -> 1 - of(not.operand());

@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
  * @param rowsPerByte zero if no footer could be read
  * @param ranges by name, the least and the greatest value of columns of exact numbers and times
  */
-public record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics> ranges) {
+record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics> ranges) {
   static final FooterSample NONE = new FooterSample(0, Map.of());
 
   static FooterSample read(Plan.Scan scan, List<InputFile> files, FileSource source)

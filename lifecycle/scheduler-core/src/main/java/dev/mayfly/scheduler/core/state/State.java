@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.core.state.catalog.DepartedEntries;
 import dev.mayfly.scheduler.core.state.cluster.DrainedHosts;
 import dev.mayfly.scheduler.core.state.cluster.Markers;
 import dev.mayfly.scheduler.core.state.cluster.UserDirectory;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.JobIndex;
 import dev.mayfly.scheduler.core.state.jobs.Lease;
@@ -280,6 +281,7 @@ public final class State {
     return lastToken;
   }
 
+  @ForRules
   public void add(Job job) {
     jobs.put(job.id(), job);
     job.spending = spending;
@@ -296,12 +298,14 @@ public final class State {
     }
   }
 
+  @ForRules
   public void deactivate(Job job) {
     active.remove(job);
     activeByPath.remove(job.output(), job);
     activeByAnalyst.remove(job.analyst(), job);
   }
 
+  @ForRules
   public void forget(Job job) {
     jobs.remove(job.id());
     unswept.remove(job);
@@ -322,6 +326,7 @@ public final class State {
     return new ForgottenStatements(forgotten.save(), forgottenUntilMs);
   }
 
+  @ForRules
   public void add(Lease lease) {
     Task task = lease.task();
     if (lease.backup) {
@@ -334,6 +339,7 @@ public final class State {
     leaseByWorker.put(lease.worker(), lease);
   }
 
+  @ForRules
   public void remove(Lease lease) {
     Task task = lease.task();
     if (lease.backup) {

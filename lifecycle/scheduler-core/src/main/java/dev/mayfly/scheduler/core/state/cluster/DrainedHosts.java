@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state.cluster;
 
 import dev.mayfly.proto.DrainHost;
 import dev.mayfly.proto.SavedDrain;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class DrainedHosts {
 
   private final SequencedMap<String, SavedDrain> byHost = new LinkedHashMap<>();
 
+  @ForRules
   public Verdict drain(DrainHost drain, long at) {
     long untilMs = at + drain.getSeconds() * 1000L;
     add(
@@ -29,12 +31,14 @@ public final class DrainedHosts {
   }
 
   /** Forgets the oldest while they have ended, so that no clock that goes back revives them. */
+  @ForRules
   public void advance(long at) {
     while (!byHost.isEmpty() && byHost.firstEntry().getValue().getUntilMs() <= at) {
       byHost.pollFirstEntry();
     }
   }
 
+  @ForRules
   public void add(SavedDrain drain) {
     byHost.putLast(drain.getHost(), drain);
   }

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.state.cluster;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.SavedMarkers;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Markers {
     return era;
   }
 
+  @ForRules
   public Verdict setAccepting(boolean now) {
     accepting = now;
     era++;
@@ -79,6 +81,7 @@ public final class Markers {
     return marker.sequence() >= floor && !intended.contains(marker);
   }
 
+  @ForRules
   public Verdict intend(Marker marker) {
     intended.add(new MarkerKey(next(), marker.getCluster(), marker.getNonce()));
     return Verdict.DONE;
@@ -89,6 +92,7 @@ public final class Markers {
     return intended.isEmpty() ? floor : newest().sequence() + 1;
   }
 
+  @ForRules
   public Verdict confirm(long sequence, long atMs) {
     if (sequence < floor || sequence >= next()) {
       return Verdict.REFUSED;
@@ -102,6 +106,7 @@ public final class Markers {
   }
 
   /** Gives up every marker so far, and those below {@code sequence} that the log never knew. */
+  @ForRules
   public void restartAt(long sequence) {
     floor = Math.max(next(), sequence);
     floorConfirmed = false;
@@ -124,6 +129,7 @@ public final class Markers {
     return saved.build();
   }
 
+  @ForRules
   public void load(SavedMarkers saved) {
     floor = saved.getFloor();
     floorConfirmed = saved.getFloorConfirmed();

@@ -51,6 +51,7 @@ public final class Inheritance {
   }
 
   /** Adds planned stages to a job, with whatever they inherit. */
+  @ForRules
   public static void addStages(Job job, List<StageSpec> specs) {
     int first = job.stages.size();
     specs.forEach(job::addStage);

@@ -522,6 +522,7 @@ public final class Job {
     }
   }
 
+  @ForRules
   public void addStage(Stage stage) {
     if (stage.spec.hasMerges()) {
       stage.merges = new Merges(stages.getLast(), stage);
@@ -530,6 +531,7 @@ public final class Job {
     stages.add(stage);
   }
 
+  @ForRules
   public void count(Tally tally, long amount) {
     tallies[tally.ordinal()] += amount;
     if (spending != null) {

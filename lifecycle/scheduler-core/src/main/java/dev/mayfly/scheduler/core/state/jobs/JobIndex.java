@@ -11,10 +11,12 @@ import java.util.TreeMap;
 public final class JobIndex {
   private final NavigableMap<String, Set<Job>> byName = new TreeMap<>();
 
+  @ForRules
   public void add(String name, Job job) {
     byName.computeIfAbsent(name, _ -> new LinkedHashSet<>(2)).add(job);
   }
 
+  @ForRules
   public void remove(String name, Job job) {
     byName.computeIfPresent(name, (_, jobs) -> jobs.remove(job) && jobs.isEmpty() ? null : jobs);
   }

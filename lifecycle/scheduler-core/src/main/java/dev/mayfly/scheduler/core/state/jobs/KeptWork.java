@@ -49,6 +49,7 @@ public final class KeptWork {
         + 3L * findings.getSerializedSize();
   }
 
+  @ForRules
   public void add(KeptStage stage) {
     stages.put(stage.number(), stage);
     taskBytes += HeapBytes.of(stage);

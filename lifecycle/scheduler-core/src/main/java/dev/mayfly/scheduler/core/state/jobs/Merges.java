@@ -63,6 +63,7 @@ public final class Merges {
   }
 
   /** Adds the tasks of a merge of free segments. Their ranges share out the keys. */
+  @ForRules
   public Merge begin(List<String> keys, int parts) {
     List<ObjectRef> inputs =
         keys.stream().map(key -> Objects.requireNonNull(free.remove(key))).toList();
@@ -91,11 +92,13 @@ public final class Merges {
     }
   }
 
+  @ForRules
   public void close(Merge merge, SavedMerge.State how) {
     merge.state = how;
     open.remove(merge);
   }
 
+  @ForRules
   public void setFree(List<ObjectRef> segments) {
     segments.forEach(segment -> free.put(segment.getKey(), segment));
   }
@@ -116,13 +119,14 @@ public final class Merges {
   }
 
   /** Works out which segments are free, after a roll-back or a snapshot. */
+  @ForRules
   public void recount() {
     free.clear();
     setFree(source.segments().stream().map(ListedSegment::getObject).toList());
     open.forEach(merge -> merge.inputs().forEach(input -> free.remove(input.getKey())));
   }
 
-  public List<SavedMerge> save() {
+  List<SavedMerge> save() {
     List<SavedMerge> saved = new ArrayList<>();
     for (Merge merge : all) {
       SavedMerge.Builder each =
@@ -136,6 +140,7 @@ public final class Merges {
   }
 
   /** Call once the tasks of both stages are loaded. */
+  @ForRules
   public void load(List<SavedMerge> saved) {
     Map<String, ObjectRef> byKey = new HashMap<>();
     Stream.concat(source.tasks.stream(), stage.tasks.stream())

@@ -60,6 +60,7 @@ public final class Spending {
    * A record of yesterday, from a leader whose clock lags, counts for today. An older one shows
    * that a clock was far ahead, and corrects the date but forgives nothing.
    */
+  @ForRules
   public void advance(long atMs) {
     long stated = atMs / DAY_MS;
     if (stated > day) {
@@ -70,7 +71,7 @@ public final class Spending {
     }
   }
 
-  public void count(String analyst, Tally tally, long amount) {
+  void count(String analyst, Tally tally, long amount) {
     if (amount <= 0) {
       return;
     }
@@ -95,6 +96,7 @@ public final class Spending {
   }
 
   /** Returns false if there is no room for another cap. */
+  @ForRules
   public boolean set(SpendingCap cap) {
     if (!cap.hasDollars()) {
       caps.remove(cap.getAnalyst());
@@ -115,6 +117,7 @@ public final class Spending {
     return saved.build();
   }
 
+  @ForRules
   public void load(SavedSpending saved) {
     day = saved.getDay();
     saved.getCapsList().forEach(cap -> caps.put(cap.getAnalyst(), cap.getDollars()));

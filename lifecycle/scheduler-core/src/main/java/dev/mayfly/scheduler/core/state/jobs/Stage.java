@@ -249,6 +249,7 @@ public final class Stage {
     return merges == null ? segments : merges.applyTo(segments);
   }
 
+  @ForRules
   public Task add(int origin, long start, long end, double taskWeight, Blob payload) {
     Task task = new Task(this, tasks.size(), origin, start, end, taskWeight, payload);
     tasks.add(task);
@@ -258,11 +259,13 @@ public final class Stage {
   }
 
   /** Counts for the job as well. */
+  @ForRules
   public void count(Tally tally, long amount) {
     tallies[tally.ordinal()] += amount;
     job.count(tally, amount);
   }
 
+  @ForRules
   public void count(Usage usage) {
     count(Tally.STORAGE_READS, usage.getStorageReads());
     count(Tally.STORAGE_WRITES, usage.getStorageWrites());
@@ -278,12 +281,14 @@ public final class Stage {
     weigh(segments, sign);
   }
 
+  @ForRules
   public void weigh(List<ObjectRef> segments, int sign) {
     segments.forEach(segment -> noteBytes += (long) sign * segment.getNote().size());
     taskBytes += sign * HeapBytes.of(segments);
     loggedBytes += sign * LoggedSegments.bytesOf(segments);
   }
 
+  @ForRules
   public void dropTasks() {
     tasks = List.of();
     taskBytes = 0;

@@ -24,11 +24,11 @@ public final class Task {
   private final long start;
   private final Blob payload;
 
-  public long end;
-  public double weight;
+  long end;
+  double weight;
   public @Nullable Checkpoint head;
   public final List<ObjectRef> segments = new ArrayList<>(0);
-  public final List<CommitMark> marks = new ArrayList<>(0);
+  final List<CommitMark> marks = new ArrayList<>(0);
   public boolean finished;
   public @Nullable Lease lease;
   public @Nullable Lease backup;
@@ -214,6 +214,7 @@ public final class Task {
   }
 
   /** Ends it at the first cut, and returns the tasks that start at each. */
+  @ForRules
   public List<Task> cut(List<Long> cuts) {
     List<Task> children = new ArrayList<>();
     for (int i = 0; i < cuts.size(); i++) {
@@ -230,6 +231,7 @@ public final class Task {
     return children;
   }
 
+  @ForRules
   public void advance(Checkpoint checkpoint, Commit.Kind kind) {
     mark(
         CommitMark.newBuilder()
@@ -267,12 +269,14 @@ public final class Task {
     }
   }
 
+  @ForRules
   public void setHead(@Nullable Checkpoint next) {
     stage.taskBytes += HeapBytes.ofHead(next) - HeapBytes.ofHead(head);
     head = next;
   }
 
   /** Takes the place of the same attempt's earlier mark. */
+  @ForRules
   public void mark(CommitMark mark) {
     if (!marks.removeIf(earlier -> earlier.getId().getToken() == mark.getId().getToken())) {
       stage.taskBytes += HeapBytes.MESSAGE;
@@ -281,6 +285,7 @@ public final class Task {
   }
 
   /** Ends a task of a dropped merge, which leaves nothing and never runs again. */
+  @ForRules
   public void giveUp() {
     reset();
     stage.covered += weight;
@@ -289,6 +294,7 @@ public final class Task {
   }
 
   /** Discards all committed work. The range stays as it is, because its splits still stand. */
+  @ForRules
   public void reset() {
     stage.covered -= weight - weightLeft();
     if (finished) {

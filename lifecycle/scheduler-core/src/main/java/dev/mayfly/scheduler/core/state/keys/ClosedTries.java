@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.state.keys;
 import dev.mayfly.proto.ClosedTry;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ public final class ClosedTries {
   }
 
   /** Without an id, a copy of a submit can't be told from a new try. A removal's key is its id. */
+  @ForRules
   public void refused(ReserveJob request, Refusal refusal) {
     if (refusal.retryAfterSeconds() == 0
         && (!request.getTryId().isEmpty() || request.getRemove())) {
@@ -35,11 +37,13 @@ public final class ClosedTries {
     }
   }
 
+  @ForRules
   public void givenUp(SubmitKey key, String id) {
     close(key, id, "", new Refusal(Refusal.Reason.EXPIRED, "this try was given up; submit anew"));
   }
 
   /** The start of the history bars a job's first try, but those that joined it may be recent. */
+  @ForRules
   public void forgotten(Job job) {
     var refusal =
         new Refusal(
@@ -74,6 +78,7 @@ public final class ClosedTries {
             .build());
   }
 
+  @ForRules
   public void add(ClosedTry one) {
     closed.putLast(new Try(new SubmitKey(one.getAnalyst(), one.getKey()), one.getTryId()), one);
     if (closed.size() > MOST) {

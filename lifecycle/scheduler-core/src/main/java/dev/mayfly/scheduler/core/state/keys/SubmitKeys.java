@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.keys;
 
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,10 +34,12 @@ public final class SubmitKeys {
     return jobs(key).reversed().stream().filter(wanted).findFirst();
   }
 
+  @ForRules
   public void add(Job job) {
     jobs.computeIfAbsent(SubmitKey.of(job.reservation), _ -> new ArrayList<>(1)).add(job);
   }
 
+  @ForRules
   public void forget(Job job) {
     jobs.computeIfPresent(
         SubmitKey.of(job.reservation), (_, all) -> all.remove(job) && all.isEmpty() ? null : all);

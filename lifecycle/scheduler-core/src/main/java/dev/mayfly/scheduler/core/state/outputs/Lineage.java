@@ -4,6 +4,7 @@ import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SavedResult;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import java.util.ArrayList;
@@ -117,6 +118,7 @@ public final class Lineage {
   }
 
   /** Returns the numbers of the versions that a plan reads, which all become known. */
+  @ForRules
   public long[] note(ReserveJob request) {
     return readBy(request).stream()
         .map(read -> find(read).orElseGet(() -> addWithinBounds(Result.foreign(next(), read))))
@@ -143,6 +145,7 @@ public final class Lineage {
   }
 
   /** Notes what a job has sealed. Results that are only printed would crowd out the others. */
+  @ForRules
   public void sealed(Job job) {
     if (job.removes()) {
       at(job.output()).forEach(removed -> removed.remove(job.seal.getVersion()));
@@ -152,6 +155,7 @@ public final class Lineage {
   }
 
   /** Notes that storage holds no version of a path above this one. */
+  @ForRules
   public void loseAbove(String path, long version) {
     at(path).forEach(result -> result.gone |= result.version > version);
   }
@@ -162,6 +166,7 @@ public final class Lineage {
   }
 
   /** Notes what a loss has left at a path. */
+  @ForRules
   public void keep(KeepOutput output) {
     Set<String> givenUp = Set.copyOf(output.getGivenUpList());
     at(output.getPath()).forEach(result -> result.keep(output, givenUp.contains(result.job)));
@@ -202,6 +207,7 @@ public final class Lineage {
     return results.values().stream().map(Result::save).toList();
   }
 
+  @ForRules
   public void load(Collection<SavedResult> all) {
     all.stream().map(Result::load).forEach(this::add);
   }

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.PutRequest;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.jobs.Verdict;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class Puts {
   /** In the order in which they began. */
   private final Map<String, Put> byToken = new LinkedHashMap<>();
 
+  @ForRules
   public Verdict apply(PutStep step, long at) {
     byToken.values().removeIf(put -> isExpired(put, at));
     Put put = byToken.get(step.getToken());
@@ -206,6 +208,7 @@ public final class Puts {
     return byToken.values().stream().map(Put::save).toList();
   }
 
+  @ForRules
   public void load(List<SavedPut> saved) {
     saved.forEach(put -> byToken.put(put.getToken(), new Put(put)));
   }

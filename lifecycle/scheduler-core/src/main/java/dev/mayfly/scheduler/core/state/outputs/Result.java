@@ -8,6 +8,7 @@ import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ public final class Result {
   }
 
   /** What a job has sealed. */
-  public static Result sealedBy(long number, Job job) {
+  static Result sealedBy(long number, Job job) {
     ReserveJob request = job.reservation;
     Result result = new Result(number, Version.of(job), SubmitKey.of(request), job.sources);
     result.query = KeyMarks.queryOf(request.getKey(), request.getRequestHash());
@@ -178,6 +179,7 @@ public final class Result {
   }
 
   /** Notes the version of a tombstone above it. Zero stands for none. */
+  @ForRules
   public void remove(long tombstone) {
     if (!gone && tombstone > firstVersion) {
       gone = true;
@@ -186,6 +188,7 @@ public final class Result {
   }
 
   /** Notes that storage holds it after all. */
+  @ForRules
   public void stand() {
     lost = false;
     gone = false;

@@ -4,6 +4,7 @@ import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SpentKey;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.jobs.ForRules;
 import dev.mayfly.scheduler.core.state.jobs.Job;
 import dev.mayfly.scheduler.core.state.keys.SubmitKey;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ public final class SpentKeys {
     return Optional.ofNullable(inherited.get(key));
   }
 
+  @ForRules
   public void succeeded(Job job) {
     if (SubmitKey.lasts(job.reservation)) {
       add(
@@ -64,6 +66,7 @@ public final class SpentKeys {
   }
 
   /** Notes that the bucket may lack the mark of any success that the log knows. */
+  @ForRules
   public void markAgain() {
     inherited.values().forEach(this::add);
     lineage
@@ -73,6 +76,7 @@ public final class SpentKeys {
     jobs.values().stream().filter(job -> job.state == JobState.SUCCEEDED).forEach(this::succeeded);
   }
 
+  @ForRules
   public void confirm(List<String> names) {
     names.forEach(unmarked::remove);
   }
@@ -89,6 +93,7 @@ public final class SpentKeys {
   }
 
   /** The rest of the state must be loaded. */
+  @ForRules
   public void load(SavedState saved) {
     saved
         .getSpentKeysList()

@@ -30,7 +30,7 @@ public final class Answers {
         && job.toPublish().stream().allMatch(ObjectRef::hasContent);
   }
 
-  public static Answer of(Job job) {
+  static Answer of(Job job) {
     return Answer.newBuilder()
         .addAllColumns(job.spec.getOutput().getColumnsList())
         .setRows(
@@ -43,7 +43,7 @@ public final class Answers {
     return state.jobs().stream().filter(job -> job.answer != null && job.endedAtMs < timeMs);
   }
 
-  public static void dropBefore(State state, long timeMs) {
+  static void dropBefore(State state, long timeMs) {
     before(state, timeMs)
         .forEach(
             job -> {

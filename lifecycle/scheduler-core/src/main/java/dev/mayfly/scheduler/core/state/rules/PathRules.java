@@ -17,7 +17,7 @@ public final class PathRules {
   private PathRules() {}
 
   /** Why a path can't be reserved, if it can't. */
-  public static Optional<Refusal> reservationProblem(State state, ReserveJob request) {
+  static Optional<Refusal> reservationProblem(State state, ReserveJob request) {
     if (request.getOutput().isEmpty()) {
       return Optional.empty();
     }
@@ -57,7 +57,7 @@ public final class PathRules {
   }
 
   /** Anyone can store a file with any version in its name. The last is kept for a removal. */
-  public static Optional<Refusal> versionProblem(ReserveJob job, long newest) {
+  static Optional<Refusal> versionProblem(ReserveJob job, long newest) {
     long last = job.getRemove() ? ManifestKey.MAX_VERSION : ManifestKey.MAX_VERSION - 1;
     if (newest < last) {
       return Optional.empty();
@@ -89,7 +89,7 @@ public final class PathRules {
   }
 
   /** Why a job may not publish over what its path holds, or into its folder, if it may not. */
-  public static Optional<Refusal> problem(ReserveJob job, PublishedVersion seen) {
+  static Optional<Refusal> problem(ReserveJob job, PublishedVersion seen) {
     if (!seen.getObstacle().isEmpty()) {
       return refusal(Reason.CONFLICT, seen.getObstacle());
     }
@@ -125,7 +125,7 @@ public final class PathRules {
   }
 
   /** The leader's decision to run a job may rest on the version that the job would replace. */
-  public static Optional<Refusal> overtakenProblem(ReserveJob job, PublishedVersion seen) {
+  static Optional<Refusal> overtakenProblem(ReserveJob job, PublishedVersion seen) {
     if (!job.hasJudgedVersion() || readable(seen) <= job.getJudgedVersion()) {
       return Optional.empty();
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The records about markers, and those that bring the log back into line with the bucket. */
-public final class VouchingRules {
+final class VouchingRules {
 
   private final State state;
   private final Endings endings;
