@@ -52,7 +52,11 @@ public final class LoopbackScheduler implements AutoCloseable {
 
   /** The address to dial. */
   public String address() {
-    return server.getInetAddress().getHostAddress() + ":" + server.getLocalPort();
+    return server.getInetAddress().getHostAddress() + ":" + port();
+  }
+
+  public int port() {
+    return server.getLocalPort();
   }
 
   /** Waits for a connection, which another thread may then welcome. */

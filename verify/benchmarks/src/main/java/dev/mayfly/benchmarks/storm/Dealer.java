@@ -20,6 +20,7 @@ final class Dealer implements AutoCloseable {
   private final StormJob job;
   private final Duration taskTime;
   private final LoopbackScheduler port;
+  private final String address;
 
   /** Listens on the address from which this machine reaches the cluster at {@code scheduler}. */
   Dealer(URI scheduler, Tls own, StormJob job, Duration taskTime) throws IOException {
@@ -38,12 +39,14 @@ final class Dealer implements AutoCloseable {
       // This only looks the route up. Nothing is sent.
       route.connect(InetAddress.getByName(scheduler.getHost()), 1);
       port = new LoopbackScheduler(route.getLocalAddress(), tls);
+      // A fleet's certificate has its machines' names, and not their addresses.
+      address = route.getLocalAddress().getHostName() + ":" + port.port();
     }
     Thread.startVirtualThread(this::acceptAll);
   }
 
   Invocation invocation(int task) {
-    return new Invocation(Integer.toString(task), List.of(port.address()));
+    return new Invocation(Integer.toString(task), List.of(address));
   }
 
   private void acceptAll() {
