@@ -93,5 +93,5 @@ verify/small-statements/measure.py ./mayfly --seconds 12 query:200 query:200 que
 | A lone query's median, ms | 86, 82, 88 | 74, 76, 71 | 200 |
 
 So it costs a warm cluster a sixth of its small queries, and with them that goal. In another three runs it gave 218 to 255, against 332 to 341 for b7638bbc.
-[The fleet of 10,000 real workers](where-the-time-goes/beside-the-last-release.md) started no sooner with it. **The limit is still in place, but these figures speak for taking it out.**
+[The fleet of 10,000 real workers](where-the-time-goes/beside-the-last-release.md) started no sooner with it. **So the limit was taken out.** Its options are in [the alternatives](../verify/alternatives/ciphers-only-leader.args), and the figures of a cold start above are with them.
 Earlier figures of about 120 a second came from loads of 3 s, in which the processes were mostly compiling.

@@ -6,6 +6,8 @@ import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.profile.FaultKind;
 import java.io.IOException;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -54,12 +56,13 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
       Thread.startVirtualThread(
           () -> {
             try {
-              Object answer = platform.call("POST", INVOKE, payload, Object.class);
+              Object answer = invoke(platform, payload);
               problem.compareAndSet(null, new IOException("a worker ended early: " + answer));
-            } catch (PlatformClient.Refused e) {
-              problem.compareAndSet(null, e);
             } catch (IOException e) {
-              // The call has timed out, and its run goes on.
+              // A call that times out once it is sent leaves its run going.
+              if (!(e.getCause() instanceof HttpTimeoutException)) {
+                problem.compareAndSet(null, e);
+              }
             }
           });
     }
@@ -72,6 +75,21 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
     } finally {
       platform.inject(Injection.all(FaultKind.KILL));
       coolDown(bed);
+    }
+  }
+
+  /** Thousands of handshakes at once can outlast a connection's time, before anything is sent. */
+  private static Object invoke(PlatformClient platform, String payload) throws IOException {
+    Instant deadline = Instant.now().plus(LIMIT);
+    while (true) {
+      try {
+        return platform.call("POST", INVOKE, payload, Object.class);
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof HttpConnectTimeoutException)
+            || Instant.now().isAfter(deadline)) {
+          throw e;
+        }
+      }
     }
   }
 
