@@ -66,6 +66,11 @@ public final class S3Request {
     return method.equals("HEAD") || (method.equals("GET") && !key.isEmpty());
   }
 
+  /** Whether it is a read or a listing. */
+  boolean changesNothing() {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
   /**
    * Whether two copies may be under way at once, and the slower be cut off. On a store that is not
    * trusted, parts and completions may not, since the slower one could undo the other.
@@ -74,8 +79,7 @@ public final class S3Request {
     if (isSentOnce) {
       return false;
     }
-    return method.equals("GET")
-        || method.equals("HEAD")
+    return changesNothing()
         || createsOnly()
         || query.equals("uploads=")
         || (kind.isTrusted() && (isCompletion() || query.startsWith("partNumber=")));

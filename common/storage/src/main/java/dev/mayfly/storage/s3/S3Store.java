@@ -256,6 +256,10 @@ public final class S3Store implements RemoteStore {
 
   @Override
   public OptionalLong checksumOnDisk(String key, long size) throws IOException {
+    if (transport.kind == StoreKind.S3) {
+      // It guards its own disks, and would ignore the question.
+      return OptionalLong.empty();
+    }
     S3Request request = new S3Request("HEAD", Keys.check(key)).header(DISK_CHECKSUM, "wanted");
     request.workMillis = size / DISK_BYTES_PER_MILLI;
     try {

@@ -129,7 +129,7 @@ public final class S3Transport {
     this.lookUpChecks = first.lookUpChecks;
     this.settings = first.settings.withBucket(bucket);
     Duration total = Collections.min(List.of(first.patience.total(), ScratchBuckets.TRIED_FOR));
-    this.patience = new RetryLimits(first.patience.stall(), total, first.patience.repeatsLate());
+    this.patience = new RetryLimits(first.patience.stall(), total, first.patience.repeats());
     this.kind = first.kind;
     this.signer = first.signer;
     this.dialer = first.dialer;
@@ -531,9 +531,16 @@ public final class S3Transport {
   }
 
   private boolean mayCopy(Try attempt) {
-    return patience.repeatsLate()
-        && attempt.request().mayRace(kind)
-        && attempt.number() < MOST_COPIES;
+    return races(attempt.request()) && attempt.number() < MOST_COPIES;
+  }
+
+  private boolean races(S3Request request) {
+    return request.mayRace(kind)
+        && switch (patience.repeats()) {
+          case NONE -> false;
+          case READS -> request.changesNothing() && kind.isTrusted();
+          case ALL -> true;
+        };
   }
 
   private Reply awaitReply(
@@ -541,7 +548,6 @@ public final class S3Transport {
       throws IOException {
     S3Request request = attempt.request();
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
-    boolean races = patience.repeatsLate() && request.mayRace(kind);
     long arrivalMillis =
         SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind == StoreKind.S3);
     long drainMillis =
@@ -557,7 +563,7 @@ public final class S3Transport {
       var _ = startCopy(attempt, connection, lateness);
     }
     Reply reply = new Reply(attempt.endpoint(), connection, request.method.equals("HEAD"));
-    if (races) {
+    if (races(request)) {
       long now = System.nanoTime();
       lateness.answeredAfter((now - dueNanos) / 1_000_000, now);
     }

@@ -87,6 +87,47 @@ class LateAnswersTest {
   }
 
   @Test
+  void aSchedulerRepeatsALateListing() throws IOException {
+    script.add(SILENCE);
+    script.add(
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange
+                .getResponseBody()
+                .write(
+                    "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+                        .getBytes(UTF_8));
+          }
+        });
+    try (var reader = Stores.open(settings.withKind(StoreKind.S3), PATIENCE.repeatingLateReads())) {
+      assertThat(reader.list("markers/")).isEmpty();
+    }
+  }
+
+  /** A marker's time counts only if it was sent once. */
+  @Test
+  void aSchedulerNeverRepeatsALateWrite() throws IOException {
+    script.add(
+        exchange -> {
+          LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+          answer(exchange);
+        });
+    try (var reader = Stores.open(settings.withKind(StoreKind.S3), PATIENCE.repeatingLateReads())) {
+      assertThat(reader.putCleanly("marker", new byte[1])).isTrue();
+    }
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void amazonIsNotAskedToCheckItsDisks() throws IOException {
+    try (var amazon = Stores.open(settings.withKind(StoreKind.S3), PATIENCE)) {
+      assertThat(amazon.checksumOnDisk("k", 4)).isEmpty();
+    }
+    assertThat(bodies).isEmpty();
+  }
+
+  @Test
   void aWriteIsRepeatedWithTheSameBytes() throws IOException {
     script.add(SILENCE);
     String text = "x".repeat(100_000);

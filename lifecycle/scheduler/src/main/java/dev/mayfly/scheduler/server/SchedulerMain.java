@@ -4,6 +4,7 @@ import dev.mayfly.http.Carriers;
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.storage.RemoteStore;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
@@ -38,7 +39,9 @@ public final class SchedulerMain {
       Map<String, String> environment = System.getenv();
       var time = new MajorityTime(InstantSource.system(), System::nanoTime, options.members.size());
       RemoteStore store =
-          Stores.open(StorageSettings.fromEnvironment(environment).withClock(time.forSigning()));
+          Stores.open(
+              StorageSettings.fromEnvironment(environment).withClock(time.forSigning()),
+              RetryLimits.DEFAULT.repeatingLateReads());
       Scheduler scheduler = Scheduler.start(options, environment, time, store, SchedulerMain::halt);
       StuckWatch.start(scheduler.driver());
       System.out.println("ready " + scheduler.url());

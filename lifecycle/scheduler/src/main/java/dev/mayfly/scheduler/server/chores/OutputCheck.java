@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server.chores;
 
 import static dev.mayfly.scheduler.server.chores.Lookups.inParallel;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import dev.mayfly.manifest.Checksums;
@@ -12,8 +13,10 @@ import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what storage holds of a job's output. Thread-safe. */
@@ -75,10 +79,24 @@ public final class OutputCheck {
 
   private List<ObjectRef> notAsListed(List<ObjectRef> files) throws IOException {
     Map<String, List<ObjectRef>> neighbourhoods =
-        files.stream().collect(groupingBy(OutputCheck::neighbourhood));
-    List<ObjectRef> doubtful =
-        inParallel(neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-    return failing(doubtful, this::isWhole);
+        files.stream().collect(groupingBy(OutputCheck::neighbourhood, HashMap::new, toList()));
+    // Files with few neighbours are asked for by name while the others are listed.
+    List<ObjectRef> apart = new ArrayList<>();
+    neighbourhoods.values().stream().filter(OutputCheck::isFew).forEach(apart::addAll);
+    neighbourhoods.values().removeIf(OutputCheck::isFew);
+    Future<List<ObjectRef>> asked = Lookups.start(() -> failing(apart, this::isWhole));
+    try {
+      List<ObjectRef> doubtful =
+          inParallel(neighbourhoods.entrySet(), each -> unlisted(each.getKey(), each.getValue()));
+      return Stream.concat(failing(doubtful, this::isWhole).stream(), Lookups.await(asked).stream())
+          .toList();
+    } finally {
+      asked.cancel(true);
+    }
+  }
+
+  private static boolean isFew(List<ObjectRef> neighbours) {
+    return neighbours.size() < WORTH_LISTING;
   }
 
   private interface Test {
@@ -116,9 +134,6 @@ public final class OutputCheck {
   }
 
   private List<ObjectRef> unlisted(String prefix, List<ObjectRef> files) throws IOException {
-    if (files.size() < WORTH_LISTING) {
-      return files;
-    }
     Map<String, ObjectInfo> listed =
         store.list(prefix).stream().collect(toMap(ObjectInfo::key, object -> object));
     return files.stream().filter(file -> !looksWhole(file, listed.get(file.getKey()))).toList();
