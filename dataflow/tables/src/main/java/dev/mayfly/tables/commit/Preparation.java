@@ -32,11 +32,14 @@ public sealed interface Preparation extends Consumer<FileSource>, Serializable {
     }
   }
 
-  /** Commits to a table in memory, which loads the classes that a real commit needs. */
-  record Rehearsal() implements Preparation {
+  /**
+   * Commits so many files to a table in memory. One loads the classes that a real commit needs, and
+   * many compile what it does for each file.
+   */
+  record Rehearsal(int files) implements Preparation {
     @Override
     public void accept(FileSource unused) {
-      WarmUp.rehearse();
+      WarmUp.rehearse(files);
     }
   }
 }

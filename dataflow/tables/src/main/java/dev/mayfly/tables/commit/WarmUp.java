@@ -14,6 +14,7 @@ import dev.mayfly.tables.write.WrittenFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -44,7 +45,7 @@ final class WarmUp {
     }
   }
 
-  static void rehearse() {
+  static void rehearse(int files) {
     Schema schema =
         new Schema(
             NestedField.optional(1, "n", Types.LongType.get()),
@@ -58,7 +59,11 @@ final class WarmUp {
     try (InMemoryFileIO storage = new InMemoryFileIO()) {
       Draft draft = new Draft(Stamps.without(start), storage);
       DataFile first = file("first", spec);
-      NextHead.commit(draft.table().newAppend().appendFile(first));
+      AppendFiles append = draft.table().newAppend().appendFile(first);
+      for (int more = 1; more < files; more++) {
+        append.appendFile(file("more-" + more, spec));
+      }
+      NextHead.commit(append);
       NextHead.commit(draft.table().newOverwrite().deleteFile(first).addFile(file("next", spec)));
       TableMetadata table = draft.current();
       var _ =

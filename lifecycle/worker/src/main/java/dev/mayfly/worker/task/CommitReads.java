@@ -32,6 +32,11 @@ final class CommitReads {
   /** A read that takes longer may hang, and only the attempt's own reads are watched for that. */
   private static final long PATIENCE_MS = 250;
 
+  /** A job that lasts longer may commit hundreds of files, and has time to rehearse that. */
+  private static final long LONG_JOB_MS = 3000;
+
+  private static final int FILES_OF_A_LONG_JOB = 1500;
+
   /** Reads a whole file from storage. */
   interface Source {
     byte[] read(InputFile file) throws IOException;
@@ -68,7 +73,11 @@ final class CommitReads {
                   .run(files);
             }
             if (rehearses && !begun) {
-              new Preparation.Rehearsal().run(files);
+              new Preparation.Rehearsal(1).run(files);
+              Thread.sleep(LONG_JOB_MS);
+              if (!begun) {
+                new Preparation.Rehearsal(FILES_OF_A_LONG_JOB).run(files);
+              }
             }
           } catch (Throwable e) {
             // If the cause lasts, the commit stage will meet it under its lease.

@@ -74,7 +74,7 @@ public final class Training {
             job.planCopy()));
     training.serve(null, List.of(job.planInRounds()));
     training.serve(null, job.planReports());
-    new Preparation.Rehearsal().run(job::read);
+    new Preparation.Rehearsal(1).run(job::read);
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {
