@@ -9,10 +9,15 @@ public final class Limits {
   /** The most saved state that travels inside a checkpoint. */
   public static final int INLINE_STATE = 4 << 10;
 
-  /** The most code, payload or segment list that travels inside a grant, for each part. */
+  /**
+   * The most code, payload or segment list that travels inside a grant, for each part, as a rule.
+   */
   public static final int INLINE_BLOB = 32 << 10;
 
-  /** The most that all of a grant's inline segment lists hold together. */
+  /**
+   * The most that all of a grant's inline segment lists hold together, unless its task is its
+   * stage's only one.
+   */
   public static final int INLINE_LISTS = 128 << 10;
 
   /** The largest checkpoint. Like a job's specification, it must fit in one entry of the log. */

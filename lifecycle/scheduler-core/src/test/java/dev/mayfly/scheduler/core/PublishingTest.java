@@ -5,17 +5,24 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PublishingTest {
   private final Rig rig = new Rig(4);
@@ -105,11 +112,44 @@ class PublishingTest {
   }
 
   @Test
-  void longSegmentListIsStoredBeforeItsConsumersStart() {
+  void aLoneConsumerGetsALongListInItsGrant() throws InvalidProtocolBufferException {
     rig.submit(ANA, stage(1000), stage(1, 0));
     ScriptedWorker worker = rig.dial();
     rig.storageFails = work -> work instanceof Effect.Put;
+    for (int task = 0; task < 1000; task++) {
+      worker.finish();
+    }
+    assertThat(worker.grant.getLease().getStage()).isOne();
+    ByteString list = worker.grant.getInputs(0).getInline();
+    assertThat(list.size()).isGreaterThan(Limits.INLINE_BLOB);
+    assertThat(SegmentList.parseFrom(list).getSegmentsCount()).isEqualTo(1000);
+  }
+
+  @Test
+  void aWideOutputIsLookedForEarlyButThatLookCountsForNothing() {
+    String job = rig.submit(ANA, stage(40));
+    List<Integer> looks = new ArrayList<>();
+    rig.storageFails =
+        work -> work instanceof Effect.FindFiles(var files) && !looks.add(files.size());
+    ScriptedWorker worker = rig.dial();
+    for (int task = 0; task < 39; task++) {
+      worker.finish();
+    }
+    assertThat(looks).containsExactly(36);
+
+    rig.lose(Layout.jobFolder(job) + "1-");
+    worker.finish();
+    assertThat(rig.status(job).counts().rollbacks()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 2", "8000, 1"})
+  void longSegmentListIsStoredBeforeItsConsumersStart(int producers, int consumers) {
+    rig.submit(ANA, stage(producers), stage(consumers, 0));
+    ScriptedWorker worker = rig.dial();
+    rig.storageFails = work -> work instanceof Effect.Put;
     while (worker.working) {
+      worker.commit(Commit.Kind.PERIODIC, 1);
       worker.finish();
     }
     assertThat(worker.grant.getLease().getStage()).isZero();

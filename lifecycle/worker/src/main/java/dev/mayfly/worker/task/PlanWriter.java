@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts the stages that a task planned into its last checkpoint. Their bulk goes to one object. */
 final class PlanWriter {
-  /** The log holds inline bytes on every member, but they spare each task a request. */
-  private static final int INLINE_TOTAL = 128 << 10;
+  /**
+   * The log holds inline bytes on every member. But they spare each task a request, and if all fit,
+   * the waiting fleet a write.
+   */
+  private static final int INLINE_TOTAL = 1 << 20;
 
   private final Writes writes;
   private final String jobFolder;

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
@@ -358,6 +359,9 @@ public final class Leader {
       case Change.LeaseEnded end -> {
         janitor.attemptEnded(end);
         attempts.ended(end);
+        if (end.ending() == Ending.FINISHED) {
+          publisher.taskFinished(end.lease().task().stage());
+        }
       }
       case Change.StageOutgrown(Stage stage) -> queue.reclassify(stage.job());
       case Change.TaskAdded(Task task) -> placement.requeue(task);

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.FailJob;
+import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishJob;
@@ -21,6 +22,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.bucket.LoggedVersions;
 import dev.mayfly.scheduler.core.state.jobs.Job;
+import dev.mayfly.scheduler.core.state.jobs.Stage;
 import dev.mayfly.scheduler.core.state.rules.Answers;
 import dev.mayfly.scheduler.core.state.rules.Groups;
 import java.util.HashMap;
@@ -39,6 +41,11 @@ import java.util.stream.Stream;
  */
 public final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
+
+  /** The files of fewer tasks are checked on the connections that the leader has anyway. */
+  private static final int TASKS_TO_REHEARSE = 32;
+
+  private static final int REHEARSED_FILES = 1000;
 
   /** Its format is no manifest's, so a reader that knows of no tombstones refuses it. */
   public static final ByteString TOMBSTONE =
@@ -86,6 +93,24 @@ public final class Publisher {
       giveUp(job, "it has no version left");
     } else {
       vouching.whenTrusted(() -> context.serve(job, () -> step(job)));
+    }
+  }
+
+  /**
+   * Looks for a wide stage's files once nine tenths of its tasks have finished. The answer counts
+   * for nothing, but the real check then finds its connections open and its code compiled.
+   */
+  void taskFinished(Stage stage) {
+    if (stage.taskCount() >= TASKS_TO_REHEARSE
+        && stage.finishedCount() == stage.taskCount() * 9 / 10
+        && Grants.mayBePublished(stage)) {
+      List<ObjectRef> files =
+          stage.segments().stream()
+              .map(ListedSegment::getObject)
+              .filter(file -> !file.hasContent())
+              .limit(REHEARSED_FILES)
+              .toList();
+      chores.run(stage.job(), new Effect.FindFiles(files), () -> false, _ -> {});
     }
   }
 

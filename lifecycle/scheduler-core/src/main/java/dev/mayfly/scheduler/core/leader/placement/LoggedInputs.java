@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class LoggedInputs {
   /** With its other parts, a grant must stay below a megabyte. */
-  private static final long GRANT_BYTES = 640 << 10;
+  static final long GRANT_BYTES = 640 << 10;
 
   /** For all the tasks of a stage. */
   private static final long SENT_BYTES = 8 << 20;

@@ -66,6 +66,9 @@ public final class StageOpener {
   /** Each finished stage's list if it is short enough for a grant, where a reader has asked. */
   private final Map<Stage, Optional<Blob>> shortLists = new HashMap<>();
 
+  /** The bytes in each finished stage's list, where a lone reader has asked. */
+  private final Map<Stage, Integer> listBytes = new HashMap<>();
+
   private final Set<Stage> open = new HashSet<>();
   private final Set<Job> awaitingTurn = new LinkedHashSet<>();
 
@@ -98,10 +101,11 @@ public final class StageOpener {
         continue;
       }
       boolean listed =
-          stage.inputs().stream()
-              .filter(input -> inline(input, stage).isEmpty() && !store(input))
-              .toList()
-              .isEmpty();
+          carriesAllLists(stage)
+              || stage.inputs().stream()
+                  .filter(input -> inline(input, stage).isEmpty() && !store(input))
+                  .toList()
+                  .isEmpty();
       if (logged.areReadyFor(stage, () -> advance(job)) && listed) {
         open.add(stage);
         stage.tasks().stream()
@@ -122,6 +126,7 @@ public final class StageOpener {
   public void reopen(Job job, List<Stage> changed) {
     changed.forEach(listings::remove);
     changed.forEach(shortLists::remove);
+    changed.forEach(listBytes::remove);
     changed.forEach(logged::forget);
     changed.forEach(open::remove);
     job.stages().forEach(open::remove);
@@ -159,7 +164,10 @@ public final class StageOpener {
           merge.inputs().stream()
               .map(input -> ListedSegment.newBuilder().setObject(input).build())
               .toList();
-      return List.of(Blob.newBuilder().setInline(listOf(segments).toByteString()).build());
+      return List.of(blobOf(listOf(segments)));
+    }
+    if (carriesAllLists(task.stage())) {
+      return task.stage().inputs().stream().map(input -> blobOf(listOf(input.segments()))).toList();
     }
     return task.stage().inputs().stream()
         .map(input -> inline(input, task.stage()).orElseGet(() -> listing(input).blob))
@@ -174,6 +182,25 @@ public final class StageOpener {
         : merge.inputs().stream().filter(ObjectRef::hasContent).map(LoggedInputs::bare).toList();
   }
 
+  /**
+   * A whole fleet may wait for the one task that plans or commits. Its grant can use the room for
+   * logged segments for its lists, which spares it a write and a read.
+   */
+  private boolean carriesAllLists(Stage reader) {
+    if (reader.taskCount() > 1 || reader.spec().getMinSplit() > 0) {
+      return false;
+    }
+    long bytes = logged.of(reader).stream().mapToLong(ObjectRef::getSerializedSize).sum();
+    for (Stage input : reader.inputs()) {
+      bytes += listBytes.computeIfAbsent(input, _ -> listOf(input.segments()).getSerializedSize());
+    }
+    return bytes <= Limits.INLINE_LISTS + LoggedInputs.GRANT_BYTES;
+  }
+
+  private static Blob blobOf(SegmentList list) {
+    return Blob.newBuilder().setInline(list.toByteString()).build();
+  }
+
   /** The list itself, if the reader's grants have room for it beside those of its other inputs. */
   private Optional<Blob> inline(Stage input, Stage reader) {
     int room = Limits.INLINE_LISTS / reader.spec().getInputsCount();
@@ -185,7 +212,7 @@ public final class StageOpener {
   private static Optional<Blob> shortList(Stage stage) {
     SegmentList list = listOf(stage.segments());
     return list.getSerializedSize() <= Limits.INLINE_BLOB
-        ? Optional.of(Blob.newBuilder().setInline(list.toByteString()).build())
+        ? Optional.of(blobOf(list))
         : Optional.empty();
   }
 
