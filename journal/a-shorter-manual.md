@@ -23,6 +23,9 @@ code and the bars of tables. A model's review quoted sentences that no newcomer 
 | Routes that only Mayfly's own clients call | The comment of the server's package | `http-api.md`, from 2,200 to 1,200 |
 | Steps from 0.4.0 and from level 5 | The changelog | `upgrading.md`, from 900 to 460 |
 
+The internals went from 23,300 words to about 14,300 in the same way. They keep the stored formats, the bucket's keys and the arguments for safety. They lost the thresholds of the planner and the
+leader, which are constants in the code and have their reasons in this journal.
+
 ## What went wrong
 
 The first pass cut too much. It dropped choices that Mayfly makes silently, such as reading half of a surrogate pair as U+FFFD, or `from_unixtime` having another meaning in the default
