@@ -174,6 +174,9 @@ public sealed interface Event {
   /** Storage lacks the witness that some work was to be done beside. */
   record OtherDisk() implements ChoreResult {}
 
+  /** A scratch bucket exists, and denies the work. */
+  record Shut() implements ChoreResult {}
+
   /** Keys, each with the time at which the store says that it took it, or zero. */
   record Dated(Map<String, Long> storedAtMs) implements ChoreResult {}
 

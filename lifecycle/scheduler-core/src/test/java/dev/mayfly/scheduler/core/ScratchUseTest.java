@@ -16,12 +16,15 @@ import org.junit.jupiter.api.Test;
 class ScratchUseTest {
   private final Rig rig = new Rig(1, ClusterSpeeds.DEFAULTS.withScratchBuckets(8));
   private final Set<Integer> listed = new TreeSet<>();
+  private final Set<Integer> shut = new TreeSet<>();
   private final List<String> held = new ArrayList<>();
 
   ScratchUseTest() {
     rig.inScratch =
         (bucket, work) -> {
-          if (work instanceof Effect.ListPage) {
+          if (shut.contains(bucket)) {
+            return new Event.Shut();
+          } else if (work instanceof Effect.ListPage) {
             listed.add(bucket);
             return new Event.Listed(bucket == 2 ? List.copyOf(held) : List.of());
           } else if (work instanceof Effect.Delete(List<String> keys)) {
@@ -81,5 +84,48 @@ class ScratchUseTest {
     rig.passSeconds(5);
     assertThat(held).isEmpty();
     assertThat(listed).containsExactly(1, 2);
+  }
+
+  /** It has ended, and left an object in the second of its two buckets. */
+  private String jobOfTwoBuckets() {
+    String job = rig.submit(ANA, stage(9));
+    ScriptedWorker worker = rig.dial();
+    held.add(Layout.jobFolder(job) + Layout.attemptFolder(worker.token(), worker.id) + "9-s2.x");
+    for (int task = 0; task < 9; task++) {
+      worker.finish();
+    }
+    return job;
+  }
+
+  @Test
+  void aBucketThatWasShutIsSweptOnceItOpensAlsoByAnotherLeader() {
+    shut.add(2);
+    String job = jobOfTwoBuckets();
+    rig.passSeconds(3000);
+    rig.failOver();
+    rig.passSeconds(10);
+    assertThat(held).isNotEmpty();
+
+    shut.clear();
+    rig.passSeconds(310);
+
+    assertThat(held).isEmpty();
+    assertThat(rig.core.state().job(job).swept()).isTrue();
+  }
+
+  @Test
+  void oneThatStaysShutHoldsUpNoOtherAndKeepsNoJobBeyondTheHistory() {
+    shut.add(1);
+    String job = jobOfTwoBuckets();
+    rig.passSeconds(10);
+    assertThat(held).isEmpty();
+
+    for (int newer = 0; newer < rig.settings.maxHistory(); newer++) {
+      String other = rig.submit(ANA, stage(1));
+      rig.request(number -> new Event.Cancel(number, ANA, other));
+    }
+    rig.passSeconds(1000);
+
+    assertThat(rig.core.state().job(job)).isNull();
   }
 }

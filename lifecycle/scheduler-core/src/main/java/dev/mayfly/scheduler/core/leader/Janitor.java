@@ -66,6 +66,9 @@ final class Janitor {
   /** How long a sweep that storage refuses keeps its place while others wait. */
   private static final long TURN_MS = 60_000;
 
+  /** How long a job waits before it tries a scratch bucket again that was shut. */
+  private static final long SHUT_MS = 300_000;
+
   private final LeaderContext context;
   private final Chores chores;
   private final Vouching vouching;
@@ -78,6 +81,9 @@ final class Janitor {
 
   /** Jobs whose sweeps lost their places, in the order in which they get them back. */
   private final Set<Job> putBack = new LinkedHashSet<>();
+
+  /** The jobs whose last sweep has met a shut scratch bucket, and when it did. */
+  private final Map<Job, Long> shutOutAtMs = new HashMap<>();
 
   /** Jobs whose listings have been large, and those among them that have a place. */
   private final Set<Job> large = new HashSet<>();
@@ -239,20 +245,32 @@ final class Janitor {
       long billedMs = BILLED_TIMEOUTS * context.settings.idleTimeout().toMillis();
       return now > job.endedAtMs() + Math.min(billedMs, zombieMs()) ? Need.NO_SWEEP : Need.NOTHING;
     } else if (now > job.closedAtMs() + zombieMs()) {
-      return Need.LAST_SWEEP;
+      Long shutAtMs = shutOutAtMs.get(job);
+      return shutAtMs != null && context.since(shutAtMs) < SHUT_MS && mayWait(job)
+          ? Need.NOTHING
+          : Need.LAST_SWEEP;
     }
     return sweptSinceEnd.contains(job) ? Need.NOTHING : Need.SWEEP;
   }
 
+  private boolean hasOutstayed(Job job) {
+    return context.wallMs() - job.endedAtMs() > context.settings.history().toMillis()
+        || overLimit.contains(job);
+  }
+
+  /** A bucket may be shut for good, and a job that waits for it takes room. */
+  private boolean mayWait(Job job) {
+    return !hasOutstayed(job) && memory.spareBytes() > context.settings.maxHeldBytes() / 4;
+  }
+
   private boolean mayBeForgotten(Job job) {
     long now = context.wallMs();
-    boolean old = now - job.endedAtMs() > context.settings.history().toMillis();
     // A job that a retry has brought back stays for as long as that client may ask about it.
     boolean asked =
         job.stages().isEmpty()
             && job.state() == JobState.SUCCEEDED
             && now < job.reservationExpiresAtMs();
-    return (old || overLimit.contains(job))
+    return hasOutstayed(job)
         && !asked
         && (job.answer().isEmpty() || now > job.endedAtMs() + Math.min(ANSWER_KEPT_MS, zombieMs()))
         && now > job.firstTriedAtMs()
@@ -271,7 +289,18 @@ final class Janitor {
         }
         sweep(job, () -> busy.remove(job));
       }
-      case LAST_SWEEP -> sweep(job, () -> markSwept(job));
+      case LAST_SWEEP -> {
+        shutOutAtMs.remove(job);
+        sweep(
+            job,
+            () -> {
+              if (shutOutAtMs.containsKey(job) && mayWait(job)) {
+                busy.remove(job);
+              } else {
+                markSwept(job);
+              }
+            });
+      }
       case NO_SWEEP -> {
         busy.add(job);
         markSwept(job);
@@ -293,6 +322,7 @@ final class Janitor {
         sweptSinceEnd.remove(job);
         sweptWhileKept.remove(job);
         sweptWhileRunningAtMs.remove(job);
+        shutOutAtMs.remove(job);
         large.remove(job);
         bare.remove(job);
       }
@@ -323,17 +353,33 @@ final class Janitor {
         new Effect.ListPage(folder, ""),
         keys -> wasPruned(job) ? keys : job.deadAmong(keys, context.state.lastToken()),
         () ->
-            chores.run(
+            runIn(
                 job,
-                in(
-                    bucket,
-                    new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken()))),
+                bucket,
+                new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken())),
                 turn,
                 _ -> sweepFrom(job, turn, bucket + 1, then)));
   }
 
-  private static Effect.StorageWork in(int bucket, Effect.StorageWork work) {
-    return bucket == 0 ? work : new Effect.InScratch(bucket, work);
+  /** A shut bucket is passed over as if it were empty, so that the later ones are swept. */
+  private void runIn(
+      Job job,
+      int bucket,
+      Effect.StorageWork work,
+      BooleanSupplier turn,
+      Consumer<Event.ChoreResult> then) {
+    chores.run(
+        job,
+        bucket == 0 ? work : new Effect.InScratch(bucket, work),
+        turn,
+        result -> {
+          if (result instanceof Event.Shut) {
+            shutOutAtMs.put(job, context.nowMs());
+            then.accept(new Event.Listed(List.of()));
+          } else {
+            then.accept(result);
+          }
+        });
   }
 
   /**
@@ -395,9 +441,10 @@ final class Janitor {
       Effect.ListPage page,
       Function<List<String>, List<String>> dead,
       Runnable then) {
-    chores.run(
+    runIn(
         job,
-        in(bucket, page),
+        bucket,
+        page,
         turn,
         listed -> {
           List<String> found = ((Event.Listed) listed).keys();
@@ -421,8 +468,7 @@ final class Janitor {
             next.run();
           } else if (bucket > 0) {
             // Nothing there is ever published.
-            vouching.mark(
-                () -> chores.run(job, in(bucket, new Effect.Delete(keys)), turn, _ -> next.run()));
+            vouching.mark(() -> runIn(job, bucket, new Effect.Delete(keys), turn, _ -> next.run()));
           } else {
             vouching.mark(() -> deleteUnpublished(job, turn, keys, next));
           }

@@ -144,6 +144,9 @@ public final class ChoreRunner implements AutoCloseable {
       }
       // To wait for it would keep every job's other buckets unswept, perhaps for ever.
       LOG.warn("scratch bucket {} is not swept: {}", number, e.getMessage());
+      if (!S3Store.lacksBucket(e)) {
+        return new Event.Shut();
+      }
       return work instanceof Effect.ListPage ? new Event.Listed(List.of()) : new Event.Done();
     }
   }
