@@ -45,6 +45,7 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
             case Statement.Copy _ -> change.type();
             case Statement.RowChange _, Statement.Rights _, Statement.CreateCatalog _ -> null;
             case Statement.Drop _, Statement.SetOwner _ when ofCatalog -> null;
+            case Statement.SetOwner _ when change.target().kind() == Target.Kind.TABLE -> null;
             case Statement.CreateTable create ->
                 create.ifExists() == Statement.IfExists.REPLACE ? "CREATE OR REPLACE TABLE" : null;
             case Statement.CreateTableAs _ -> "CREATE TABLE AS";
@@ -141,7 +142,8 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
   }
 
   /**
-   * The writes of a GRANT or a REVOKE. A schema or a table gets an entry with its first grant.
+   * The writes of a GRANT, a REVOKE or a change of owner. A schema or a table gets an entry with
+   * the first right that is given on it.
    *
    * @param change makes the write, given the entry
    * @return nothing if there is no such thing

@@ -87,8 +87,11 @@ final class EntryChanges {
   }
 
   Draft setOwner(Statement.SetOwner set) throws IOException {
-    return Draft.of(
-        Write.setOwner(binder.resolve(set.target()).require(set.target()), set.owner()));
+    Target target = set.target();
+    Function<CatalogEntry, Write> change = entry -> Write.setOwner(entry, set.owner());
+    return target.name().isAttached() && target.kind() == Target.Kind.TABLE
+        ? ofAttached(target, false, change)
+        : Draft.of(change.apply(binder.resolve(target).require(target)));
   }
 
   Draft rights(Statement.Rights rights) throws IOException {
@@ -111,13 +114,17 @@ final class EntryChanges {
             rights.revokes()
                 ? Write.revoke(entry, grantee, privileges, rights.grantOption())
                 : Write.grant(entry, grantee, privileges, rights.grantOption());
-    if (!target.name().isAttached()) {
-      return Draft.of(change.apply(binder.resolve(target).requireAnyKind(target)));
-    }
+    return target.name().isAttached()
+        ? ofAttached(target, rights.revokes(), change)
+        : Draft.of(change.apply(binder.resolve(target).requireAnyKind(target)));
+  }
+
+  private Draft ofAttached(Target target, boolean revokes, Function<CatalogEntry, Write> change)
+      throws IOException {
     return Draft.of(
         catalog
             .attachedChanges()
-            .rights(UsedNames.nameOf(target), rights.revokes(), change)
+            .rights(UsedNames.nameOf(target), revokes, change)
             .orElseThrow(() -> ResolvedNames.missing(target.name(), target.place())));
   }
 }

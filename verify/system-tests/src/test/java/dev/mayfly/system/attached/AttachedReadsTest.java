@@ -260,6 +260,50 @@ class AttachedReadsTest {
   }
 
   @Test
+  void aTableCanBeTakenFromItsCreator() throws Exception {
+    Analyst gus = Analyst.untrusted(cluster, "gus");
+    Analyst hal = Analyst.untrusted(cluster, "hal");
+    server
+        .catalog()
+        .createNamespace(Namespace.of("given"), Map.of("location", "s3://lake/tables/given/"));
+    admin.run("GRANT CREATE ON SCHEMA lake.given TO gus");
+    gus.run("CREATE TABLE lake.given.t (id bigint)");
+    create("ownerless", "1|a");
+    hal.isDenied("ALTER TABLE lake.given.t SET AUTHORIZATION hal");
+
+    admin.run(
+        "ALTER TABLE lake.given.t SET AUTHORIZATION hal",
+        "ALTER TABLE lake.db.ownerless SET AUTHORIZATION hal");
+
+    gus.isDenied("SELECT * FROM lake.given.t", "ALTER TABLE lake.given.t SET AUTHORIZATION gus");
+    assertThat(hal.query("SELECT count(*) FROM lake.given.t")).containsExactly("0");
+    assertThat(hal.query("SELECT id FROM lake.db.ownerless")).containsExactly("1");
+    assertThat(admin.failureOf("ALTER TABLE lake.db.absent SET AUTHORIZATION hal").getMessage())
+        .contains("does not exist");
+  }
+
+  @Test
+  void aSchemasGrantOptionReachesATableThatHasNoGrantsYetAndNoFurther() throws Exception {
+    Analyst ivy = Analyst.untrusted(cluster, "ivy");
+    Analyst jo = Analyst.untrusted(cluster, "jo");
+    create("passed", "1|a");
+    admin.run(
+        "GRANT SELECT ON SCHEMA lake.db TO ivy WITH GRANT OPTION",
+        "GRANT INSERT, CREATE ON SCHEMA lake.db TO ivy");
+    ivy.isDenied(
+        "GRANT SELECT, INSERT ON lake.db.passed TO jo",
+        "ALTER TABLE lake.db.passed SET AUTHORIZATION ivy");
+    admin.run("REVOKE INSERT, CREATE ON SCHEMA lake.db FROM ivy");
+
+    ivy.run("GRANT SELECT ON lake.db.passed TO jo");
+
+    assertThat(jo.query("SELECT id FROM lake.db.passed")).containsExactly("1");
+    ivy.isDenied("DELETE FROM lake.db.passed");
+    admin.run("REVOKE SELECT ON SCHEMA lake.db FROM ivy");
+    jo.isDenied("SELECT id FROM lake.db.passed");
+  }
+
+  @Test
   void aCreateWhoseAnswerIsLostIsFinishedBySendingItAgain() throws Exception {
     try (var proxy = new HttpProxy()) {
       admin.run(server.attaching("lossy", proxy.forwardTo(server.url())));

@@ -97,6 +97,11 @@ public final class Rights {
   public Optional<String> denial(Transaction transaction) {
     List<Write> writes = transaction.writes();
     String renewed = writes.size() == 1 ? renewedBy(writes.getFirst()) : null;
+    if (isFirstGrant(writes)) {
+      return denialOfName()
+          .or(() -> denialToRead(transaction.reads(), null))
+          .or(() -> denialToGrantWithin(writes.getLast()));
+    }
     return denialOfName()
         .or(() -> denialToRead(transaction.reads(), renewed))
         .or(
@@ -143,6 +148,10 @@ public final class Rights {
   /** Whether a write grants what the user does not own. */
   public boolean passesOn(Write write) {
     CatalogEntry entry = entryOf(write);
+    if (entry == null && write.name().catalog() != null) {
+      // Its transaction makes the entry, but does not own what that stands for.
+      entry = containerOf(write.name());
+    }
     return write.action() == Write.Action.GRANT && entry != null && !user.controls(entry);
   }
 
@@ -251,6 +260,26 @@ public final class Rights {
             && (all.size() > 1 || write.kind() != EntryKind.ATTACHED_TABLE);
     return Optional.ofNullable(holds ? containerOf(write.name()) : null)
         .flatMap(container -> unless(user.controls(container), "does not own " + container.name()));
+  }
+
+  /** Whether they only give an attached schema or table an entry with no owner, and grant on it. */
+  private boolean isFirstGrant(List<Write> writes) {
+    if (writes.size() != 2) {
+      return false;
+    }
+    Write entry = writes.getFirst();
+    Write grant = writes.getLast();
+    return entry.action() == Write.Action.CREATE
+        && entry.id() == null
+        && entry.name().catalog() != null
+        && containerOf(entry.name()) != null
+        && grant.action() == Write.Action.GRANT
+        && grant.name().equals(entry.name())
+        && !grant.privileges().isEmpty();
+  }
+
+  private Optional<String> denialToGrantWithin(Write grant) {
+    return denialToUse(Objects.requireNonNull(containerOf(grant.name())), grant.privileges(), true);
   }
 
   private @Nullable CatalogEntry containerOf(EntryName name) {
