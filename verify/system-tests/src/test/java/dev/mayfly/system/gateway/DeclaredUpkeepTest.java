@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.statements.DeletionRenewal;
 import dev.mayfly.statements.Launch;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.QueryOutput;
@@ -94,6 +95,23 @@ class DeclaredUpkeepTest {
         .isNotEmpty()
         .allMatch(job -> job.analyst().equals("ana") && job.limits().priority() < 0)
         .noneMatch(job -> job.name().contains("plain"));
+  }
+
+  @Test
+  void theExpiryThatFollowsALossLeavesTheUpkeepToItsUser() throws Exception {
+    ana.run("CREATE TABLE web.renewed WITH (auto_optimize = true) AS SELECT 0 AS n");
+    new Statements(cluster.client())
+        .execute(DeletionRenewal.statementFor(new EntryName("web", "renewed")), Session.DEFAULT);
+
+    for (int n = 1; n <= 10; n++) {
+      ana.run("INSERT INTO web.renewed VALUES " + n);
+    }
+
+    awaitAtMost(3, "renewed", "files");
+    assertThat(cluster.client().api().jobs())
+        .filteredOn(job -> job.name().equals("upkeep of web.renewed"))
+        .extracting(JobStatus::analyst)
+        .containsOnly("ana");
   }
 
   @Test

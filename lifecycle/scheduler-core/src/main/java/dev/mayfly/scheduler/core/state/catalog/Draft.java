@@ -358,8 +358,9 @@ public final class Draft {
     entry.setHeadFrom(summary.getId());
     if (!entry.getHead().getKey().endsWith(DECLARES_UPKEEP)) {
       entry.clearTendedBy();
-    } else if (write.getPrivilegesCount() == 0) {
-      // Not its owner, which may be a role, or a user who never asked for it or its cost.
+    } else if (write.getPrivilegesCount() == 0 && !added.hasSurvivors()) {
+      // Not its owner, which may be a role, or a user who never asked for it or its cost. Nor
+      // whoever only expires its snapshots, as an accepted loss does.
       entry.setTendedBy(proposal.analyst());
     }
     if (entry.getKind() == Kind.MATERIALIZED_VIEW && refreshes(write)) {
