@@ -27,7 +27,8 @@ record TableProperties(
     List<String> partitioning = null;
     List<String> sortedBy = null;
     List<Statement.Property> settings = new ArrayList<>();
-    for (Statement.Property property : given) {
+    for (Statement.Property written : given) {
+      Statement.Property property = written.isDefault() ? defaultOf(written.name()) : written;
       switch (property.name().name()) {
         case "partitioning" -> partitioning = property.values();
         case "sorted_by" -> sortedBy = property.values();
@@ -39,6 +40,17 @@ record TableProperties(
     }
     Identifier.requireDistinct(settings.stream().map(Statement.Property::name).toList());
     return new TableProperties(partitioning, sortedBy, settings);
+  }
+
+  private static Statement.Property defaultOf(Identifier name) {
+    List<String> values =
+        switch (name.name()) {
+          case "format" -> List.of("PARQUET");
+          case "format_version" -> List.of("2");
+          case "compression_codec" -> TableSettings.valuesOf(TableSettings.CODEC);
+          default -> TableSettings.valuesOf(name.name());
+        };
+    return new Statement.Property(name, values.stream().limit(1).toList());
   }
 
   /** Trino's property, as Iceberg spells it. */

@@ -101,7 +101,7 @@ final class AlterReader {
       tokens.expect("SET", "DATA", "TYPE");
       return new Alteration.SetType(column, ColumnTypes.ofTable(tokens, dialect));
     } else if (tokens.skip("SET", "PROPERTIES")) {
-      return new Alteration.SetProperties(definitions.properties("="));
+      return new Alteration.SetProperties(definitions.propertiesOrDefaults());
     } else if (tokens.skip("EXECUTE")) {
       return execute();
     }

@@ -180,18 +180,29 @@ final class CreateReader {
 
   /** Reads names and their values, with these symbols between the two. */
   List<Statement.Property> properties(String... symbols) {
+    return properties(false, symbols);
+  }
+
+  /** Reads the list of SET PROPERTIES. */
+  List<Statement.Property> propertiesOrDefaults() {
+    return properties(true, "=");
+  }
+
+  private List<Statement.Property> properties(boolean takesDefault, String... symbols) {
     List<Statement.Property> properties =
-        tokens.list(() -> property(symbols)).stream().flatMap(List::stream).toList();
+        tokens.list(() -> property(takesDefault, symbols)).stream().flatMap(List::stream).toList();
 
     Identifier.requireDistinct(properties.stream().map(Statement.Property::name).toList());
     return properties;
   }
 
   /** Trino's {@code extra_properties} stands for the properties in its map. */
-  private List<Statement.Property> property(String... symbols) {
+  private List<Statement.Property> property(boolean takesDefault, String... symbols) {
     Identifier name = names.identifier("a name");
     tokens.expect(symbols);
-    if (!name.name().equals("extra_properties")) {
+    if (takesDefault && tokens.skip("DEFAULT")) {
+      return List.of(new Statement.Property(name, List.of(), true));
+    } else if (!name.name().equals("extra_properties")) {
       return List.of(new Statement.Property(name, values()));
     }
     tokens.expect("MAP", "(");

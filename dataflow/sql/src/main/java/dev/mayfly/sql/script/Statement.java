@@ -102,8 +102,16 @@ public sealed interface Statement {
   /** A column of CREATE TABLE or ADD COLUMN. */
   record Column(Identifier name, Type type, boolean required, @Nullable String comment) {}
 
-  /** A table's property, or a procedure's argument. A single value is a list of one. */
-  record Property(Identifier name, List<String> values) {}
+  /**
+   * A table's property, or a procedure's argument. A single value is a list of one.
+   *
+   * @param isDefault whether SET PROPERTIES gives it DEFAULT, and so no values
+   */
+  record Property(Identifier name, List<String> values, boolean isDefault) {
+    public Property(Identifier name, List<String> values) {
+      this(name, values, false);
+    }
+  }
 
   /** CREATE TABLE with a list of columns. */
   record CreateTable(

@@ -116,6 +116,23 @@ class DeleteFilesTest {
   }
 
   @Test
+  void aPropertyGoesBackToItsDefault() throws Exception {
+    owner.run(
+        "CREATE TABLE s.plain (n int)",
+        "CREATE TABLE s.reset (n int) WITH (partitioning = ARRAY['n'], sorted_by = ARRAY['n'],"
+            + " compression_codec = 'GZIP', \"write.merge.mode\" = 'merge-on-read',"
+            + " snapshot_retention = '7d', auto_optimize = true)",
+        "ALTER TABLE s.reset SET PROPERTIES partitioning = DEFAULT, sorted_by = DEFAULT, format ="
+            + " DEFAULT, compression_codec = DEFAULT, \"write.merge.mode\" = default,"
+            + " snapshot_retention = DEFAULT, auto_optimize = DEFAULT, format_version = DEFAULT");
+
+    assertThat(owner.query("SHOW CREATE TABLE s.reset").getFirst().replace("reset", "plain"))
+        .isEqualTo(owner.query("SHOW CREATE TABLE s.plain").getFirst());
+    assertThat(owner.failureOf("ALTER TABLE s.reset SET PROPERTIES size = DEFAULT").getMessage())
+        .contains("size is not supported");
+  }
+
+  @Test
   void aPropertyThatIsWrongIsRefused() throws Exception {
     Map<String, String> problems =
         Map.of(
