@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -72,7 +73,10 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
         removal instanceof Commit.Replaced(Wanted rows)
             ? new NamedPartitions(rows, table).decides(manifest.partitionSpecId())
             : manifest.partitionSpecId() == table.defaultSpecId();
-    return !isClear && (manifest.hasAddedFiles() || manifest.hasExistingFiles());
+    // No delete file that is there now applies to the new rows.
+    return !isClear
+        && manifest.content() == ManifestContent.DATA
+        && (manifest.hasAddedFiles() || manifest.hasExistingFiles());
   }
 
   private FileChoice choice(Expression filter) {

@@ -191,6 +191,19 @@ class AttachedWritesTest {
     assertBothRead("overwritten", "3|c|x", "6|a|last");
   }
 
+  @Test
+  void anOverwriteIsNotHinderedByDeleteFilesOfAnEarlierPartitioning() throws Exception {
+    create("respecified", PartitionSpec.unpartitioned(), "merge-on-read");
+    other.table("respecified").updateSpec().addField("part").commit();
+    other.append("respecified", "5|a|x", "6|b|x", "7|c|x", "8|c|x");
+    other.deleteKeys("respecified", "2", "3", "8");
+
+    sql.run("INSERT OVERWRITE lake.db.respecified VALUES (2, 'a', 'new')");
+    sql.run("INSERT OVERWRITE lake.db.respecified PARTITION (part = 'b') VALUES (3, 'new')");
+
+    assertThat(mayflysRows("respecified")).containsExactly("2|a|new", "3|b|new", "7|c|x");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"copy-on-write", "merge-on-read"})
   void rowsChangeAsTheWriteModeSays(String mode) throws Exception {
