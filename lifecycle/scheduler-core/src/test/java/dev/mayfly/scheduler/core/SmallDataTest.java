@@ -46,6 +46,7 @@ class SmallDataTest {
 
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rig.status(job).manifest()).isNull();
+    assertThat(rig.status(job).progress().done()).isOne();
     rig.storageIsSilent = false;
     rig.answerLate();
     rig.passSeconds(5);

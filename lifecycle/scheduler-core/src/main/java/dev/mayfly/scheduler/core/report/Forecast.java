@@ -39,7 +39,7 @@ final class Forecast {
   }
 
   static JobStatus.Progress of(Job job, List<JobStatus.Stage> reports, int slots) {
-    return job.seal().getVersion() > 0 || job.commit().hasId()
+    return job.seal().getVersion() > 0 || job.commit().hasId() || job.wasAnswered()
         ? new JobStatus.Progress(1, null)
         : new Forecast(job, reports).estimate(slots);
   }
