@@ -11,3 +11,7 @@
 **Test.** `RestoredLinesTest.aBetterBackupKeepsAGrantThatTwoAcceptancesGaveUp`, which failed without the fix.
 
 **Cost.** None.
+
+**Still open.** The simulator has since found the same with a log that went back to between two changes of rights. The log and the disk then name different last changes, and nothing shows that the one led to the other.
+Their numbers are close, but two histories share numbers, and a wrong guess would bring back a revoked right. So the grant is given up and printed, and such a seed still fails.
+`soItDoesIfTheLogWentBackToBetweenTwoChangesOfRights` is marked as expected to fail.

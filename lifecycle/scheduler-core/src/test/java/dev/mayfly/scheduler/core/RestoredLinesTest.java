@@ -108,6 +108,26 @@ class RestoredLinesTest {
     assertThat(tables.entry("t").getGrantsList()).hasSize(1);
   }
 
+  @Test
+  void soItDoesIfTheLogWentBackToBetweenTwoChangesOfRights() {
+    tables.define(ANA, creation("t"));
+    Runnable worse = rig.backUpBucket();
+    tables.define(ANA, right(Action.GRANT, "t", "bo"));
+    byte[] log = rig.core.snapshot();
+    tables.define(ANA, right(Action.GRANT, "t", "cy"));
+    Runnable better = rig.backUpBucket();
+    restore(worse);
+    rig.restartFrom(log);
+    restore(() -> {});
+
+    restore(better);
+
+    KnownBug.shows(
+        "better-backup-loses-a-grant-after-two-restores",
+        "bo cy",
+        () -> assertThat(grantees()).isEqualTo("bo cy"));
+  }
+
   @ParameterizedTest
   @CsvSource({"revoke, false", "revoke, true", "give, false"})
   void aRightStaysTakenThoughABackupWasTriedInWhichItsTableIsDropped(

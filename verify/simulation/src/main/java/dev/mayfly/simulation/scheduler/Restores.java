@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -275,7 +276,20 @@ public final class Restores {
   private boolean isUntouched(String table, List<Write> inLog, Set<String> grantedInLog) {
     return inLog.containsAll(stored)
         && grantedInLog.contains(table)
-        && !wasDroppedRevoked(table, inLog);
+        && !wasDroppedRevoked(table, inLog)
+        && !wasRevokedInAnotherHistory(table, inLog);
+  }
+
+  /**
+   * Whether the log has dropped the disk's table, and has met a revocation on it that was given up.
+   * That still counts, and the log's grant is on a later table of the name.
+   */
+  private boolean wasRevokedInAnotherHistory(String table, List<Write> inLog) {
+    Predicate<Write> isLater = write -> write.table().equals(table) && !stored.contains(write);
+    return inLog.stream().filter(isLater).anyMatch(write -> write.action() == Action.DROP)
+        && logged.stream()
+            .filter(isLater)
+            .anyMatch(write -> write.revokes() && !inLog.contains(write));
   }
 
   /**
