@@ -8,14 +8,14 @@ Two testers, both models that had written none of the code, read it and ran real
 |---|---|
 | After a failure in planning, a keyed retry overwrote Spark's fast-forward, roll-back or swapped table | Fixed |
 | A colleague's or an administrator's retry erased newer rows, in Mayfly's own tables too | Fixed |
-| After a roll-back and an expiry, a retry overwrote the restored rows, in own tables too | Fixed. The fix now refuses a sound retry after an earlier roll-back, which is open |
+| After a roll-back and an expiry, a retry overwrote the restored rows, in own tables too | Fixed. The fix refused a sound retry after an earlier roll-back, which is [fixed too](bugs/earlier-roll-back-gets-a-retry-refused.md) |
 | `--retry` missed a change of an attached table | Fixed |
 | Resumed work committed files that lay in another table's folder | Fixed |
 | `--explain` of a `CREATE TABLE` created it at the other catalog | Fixed |
 | Spark's `CREATE OR REPLACE` during a request blocked the table until an administrator acted | Fixed |
 | `ADD COLUMN` in a transaction failed, since a class that workers read had come to name Iceberg's types | Fixed, and a test now looks at every such class |
 | [Upkeep](upkeep-without-a-timer.md) passed over a role's table, could be billed to another user, and stopped for an hour after a conflict | Fixed. No tester ran the role's case again |
-| Upkeep gets an output's `--retry` refused | Open |
+| Upkeep gets an output's `--retry` refused | [Fixed](bugs/upkeep-gets-an-outputs-retry-refused.md) |
 | One shut scratch bucket stopped the sweep of the others, one sick bucket failed a job, and erased rows stayed in them after a restart | Fixed |
 
 Their other runs gave no wrong row. They had 1,881 keyed commits beside Spark behind a lying proxy, 172 held races, 15 restores, about 350 jobs of upkeep, 49 faults of schedulers with 26 hand-overs,
@@ -39,7 +39,7 @@ Many new tests of attached catalogs, scratch buckets and slow leaders were not s
 
 ## Leads
 
-These were not shown.
+These were not shown. The [first](bugs/accept-loss-takes-over-a-tables-upkeep.md) and the [last](bugs/attached-table-stays-its-creators.md) later were.
 
 - The expiry of `accept-loss` may make the administrator the user of a table's upkeep, and a restored table's retention may expire its history at once.
 - An attached catalog's prefix must not overlap a scratch bucket. That refusal has no test.

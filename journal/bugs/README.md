@@ -46,6 +46,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A half-made copy of the bucket is trusted if its last marker was copied within a second](copy-within-a-second-of-the-last-marker.md) | `ChangedDiskTest.aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused` |
 | [A revoked grant came back after a backup was tried in which its table is dropped](second-backup-undoes-a-revocation.md) | `RestoredLinesTest` |
 | [A restore undoes a revocation on the table that took the name, if a rename is involved](restore-undoes-a-revocation-after-a-rename.md) | `RestoredLinesTest` |
+| [A better backup loses a grant after the log went back to between two changes of rights](better-backup-loses-a-grant-after-two-restores.md) | `RestoredLinesTest` |
 
 ### Beyond any engine
 
@@ -129,24 +130,24 @@ The groups are model-labelled from the titles, and a bug with two causes is unde
 
 | Cause | Bugs |
 |---|---|
-| [A retry guessed what its sender meant](#a-retry-guessed-what-its-sender-meant) | 74 |
+| [A retry guessed what its sender meant](#a-retry-guessed-what-its-sender-meant) | 77 |
 | [A disk, a log or a bucket went back in time](#a-disk-a-log-or-a-bucket-went-back-in-time) | 72 |
-| [SQL was given another meaning, or a value was changed](#sql-was-given-another-meaning-or-a-value-was-changed) | 58 |
+| [SQL was given another meaning, or a value was changed](#sql-was-given-another-meaning-or-a-value-was-changed) | 59 |
 | [A client, the page or dbt lost or changed something](#a-client-the-page-or-dbt-lost-or-changed-something) | 54 |
 | [Something had no bound](#something-had-no-bound) | 51 |
 | [A worker, a host or a wait was misjudged](#a-worker-a-host-or-a-wait-was-misjudged) | 47 |
 | [A file's bytes, types or statistics were misread](#a-files-bytes-types-or-statistics-were-misread) | 45 |
 | [A location named the wrong files](#a-location-named-the-wrong-files) | 40 |
-| [The store failed in a way that was not expected](#the-store-failed-in-a-way-that-was-not-expected) | 40 |
-| [Rights were judged on the wrong user, table or moment](#rights-were-judged-on-the-wrong-user-table-or-moment) | 33 |
-| [A table's history, definition or stored parts were misjudged](#a-tables-history-definition-or-stored-parts-were-misjudged) | 31 |
+| [The store failed in a way that was not expected](#the-store-failed-in-a-way-that-was-not-expected) | 41 |
+| [Rights were judged on the wrong user, table or moment](#rights-were-judged-on-the-wrong-user-table-or-moment) | 35 |
+| [A table's history, definition or stored parts were misjudged](#a-tables-history-definition-or-stored-parts-were-misjudged) | 32 |
 | [The log lost its majority, its order or its disk](#the-log-lost-its-majority-its-order-or-its-disk) | 27 |
 | [An operator's command or report was wrong](#an-operators-command-or-report-was-wrong) | 25 |
 | [A rewrite or a fast path changed the answer or its cost](#a-rewrite-or-a-fast-path-changed-the-answer-or-its-cost) | 24 |
 | [A statement had two outcomes](#a-statement-had-two-outcomes) | 17 |
 | [Two releases disagreed](#two-releases-disagreed) | 11 |
 | [Equal values were taken for identical ones](#equal-values-were-taken-for-identical-ones) | 10 |
-| [The test was wrong](#the-test-was-wrong) | 10 |
+| [The test was wrong](#the-test-was-wrong) | 11 |
 | [One clock was trusted](#one-clock-was-trusted) | 8 |
 
 ### A retry guessed what its sender meant
@@ -229,6 +230,9 @@ A key, a resume or a late step was judged by inference, case by case. [A keyed f
 | [The retry of a file took its own result for a change](retry-of-a-file-takes-its-own-result-for-a-change.md) | `SoundRetriesTest.anAppendIsARepeatThoughAnEarlierStatementReadsItsOutput` |
 | [A roll-back kept a resumed insert's rows, but refused its key](roll-back-refuses-a-kept-resumed-insert.md) | `GroupsTest.aRollBackSparesAResumedJobByItsFolderAndOneThatAddedNothing` |
 | [A retried load passed for a summary, and replaced newer rows](retried-load-passes-for-a-summary.md) | `NewerWorkTest` |
+| [Upkeep got an output's `--retry` refused](upkeep-gets-an-outputs-retry-refused.md) | `SoundRetriesTest` |
+| [A roll-back before the first send got a retry refused](earlier-roll-back-gets-a-retry-refused.md) | `NewerWorkTest.aRollBackBeforeTheFirstSendIsNoNewerWork` |
+| [An output that had failed in planning took the next day's date](output-that-failed-in-planning-takes-the-next-day.md) | `ClockTest` |
 
 ### A disk, a log or a bucket went back in time
 
@@ -373,6 +377,7 @@ These are names, casts and functions, and sound queries that were refused.
 | [A window that picks several nulls lost its array](window-max-by-of-nulls-loses-its-array.md) | `TrinoScopesTest.aWindowThatPicksSeveralNullsGivesAnArray` |
 | [`least` stored a rounded number that tied with a `DOUBLE`](least-stores-a-rounded-number-that-ties.md) | `AssignmentsTest.aRoundedExtremeDoesNotHideBehindADoubleThatItTiesWith` |
 | [A view with a parameter was refused in Trino's dialect](trino-view-with-a-parameter-is-refused.md) | `TrinoDialectTest.suchAViewKeepsItsParameters` |
+| [`SET PROPERTIES name = DEFAULT` was refused](property-cannot-be-set-to-default.md) | `DeleteFilesTest.aPropertyGoesBackToItsDefault` |
 
 ### A client, the page or dbt lost or changed something
 
@@ -688,6 +693,7 @@ Most are MinIO with nodes down.
 | [Damage on the bundled store's disk went unnoticed in some files (L26)](l26-rot-in-bytes-with-no-checksum.md) | `DamageTest.rotInAnotherToolsFileIsAnError` |
 | [A MinIO that did not sync passed unchecked if the key could not ask](l31-minio-may-not-sync-unchecked.md) | `MinioContractTest.aKeyThatMayNotAskWhetherNodesSyncIsRefused` |
 | [A query was refused just after a MinIO node had come back](query-is-refused-as-a-minio-node-returns.md) | `MinioDisksTest` |
+| [Erased rows stayed in a scratch bucket that had been shut](shut-scratch-bucket-keeps-erased-rows.md) | `ScratchUseTest` |
 
 ### Rights were judged on the wrong user, table or moment
 
@@ -728,6 +734,8 @@ This includes errors and counts that told of hidden rows.
 | [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersTest` |
 | [A scheduler that was down gave a leaver's rights to a new user of that name](scheduler-that-was-down-notes-no-leaver.md) | `UsersTest` |
 | [An untrusted user's next try was not checked against the one before](untrusted-users-next-try-is-unchecked.md) | `GatewayOutcomeTest` |
+| [An attached table stayed its creator's, and a schema's grant option did not reach one](attached-table-stays-its-creators.md) | `AttachedReadsTest` |
+| [`accept-loss` made the administrator the user of a table's upkeep](accept-loss-takes-over-a-tables-upkeep.md) | `DeclaredUpkeepTest` |
 
 ### A table's history, definition or stored parts were misjudged
 
@@ -764,6 +772,7 @@ This includes errors and counts that told of hidden rows.
 | [A refresh failed where its query did not, once a partial sum passed 38 digits](partial-sum-fails-only-the-refresh.md) | `RefreshTest.aPartialSumMayPassTheDigitsOfTheTotal` |
 | [A refresh said that no worker runs, after workers had listed its files](refresh-says-no-worker-runs.md) | None |
 | [A manifest that stores an int as a long failed every scan](ints-stored-as-longs-fail-a-scan.md) | `IntegerWidthsTest` |
+| [Delete files of an earlier partitioning got an overwrite refused](old-delete-files-get-an-overwrite-refused.md) | `AttachedWritesTest` |
 
 ### The log lost its majority, its order or its disk
 
@@ -925,6 +934,7 @@ One client was told that it had failed or ended, while another try could still c
 | [The simulator's commits reported no rows](simulated-commits-report-no-rows.md) | None |
 | [The simulator blamed a hand-off for a step that was longer than it](simulated-step-outlasts-a-hand-off.md) | None |
 | [The simulator misjudged four rare runs](simulator-misjudged-four-rare-runs.md) | `SimulationTest` |
+| [The simulator forgot a revocation of another history](simulator-forgot-a-revocation-of-another-history.md) | None |
 
 ### One clock was trusted
 

@@ -12,5 +12,4 @@ the table had "been written since".
 **Test.** `SoundRetriesTest.aFailedReplacementIsRetriedAfterUpkeep`, which was seen to fail without the fix.
 `upkeepDoesNotHideThatRowsHaveChanged` guards the refusals.
 
-**Cost.** Such a retry reads the table's history. It is still refused if an expiry has removed the proof, or if the table's rows
-came from a roll-back and its version has risen since the failure.
+**Cost.** Such a retry reads the table's history. It is still refused if an expiry has removed the proof.

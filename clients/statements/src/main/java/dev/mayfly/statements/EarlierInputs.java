@@ -9,7 +9,9 @@ import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.QueryText;
@@ -34,22 +36,31 @@ import java.util.stream.Stream;
  * newest was made from the key's result.
  */
 record EarlierInputs(Planning planning, List<Script> steps, String output) {
-  List<String> in(StoreCatalog storage) throws IOException {
-    List<String> inputs = new ArrayList<>();
+  /** One input, by the versions of its tables and by what those hold. */
+  private record Input(String versions, String contents) {
+    Input(String either) {
+      this(either, either);
+    }
+  }
+
+  void noteIn(StoreCatalog storage) throws IOException {
+    List<Input> inputs = new ArrayList<>();
     for (Script step : steps) {
       if (namesATemporaryTable(step) || !addInputsOf(step, storage, inputs)) {
         for (Script part : tableByTable(step)) {
           if (!addInputsOf(part, storage, inputs)) {
             // That is no change if it was so the first time too, since the file drops that table.
-            inputs.add("unreadable");
+            inputs.add(new Input("unreadable"));
           }
         }
       }
     }
-    return inputs;
+    storage.willFollow(
+        inputs.stream().map(Input::versions).toList(),
+        inputs.stream().map(Input::contents).toList());
   }
 
-  private boolean addInputsOf(Script step, StoreCatalog storage, List<String> inputs)
+  private boolean addInputsOf(Script step, StoreCatalog storage, List<Input> inputs)
       throws IOException {
     try {
       inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
@@ -91,7 +102,7 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
         .toList();
   }
 
-  private List<String> of(Script step, CatalogReader catalog) throws IOException {
+  private List<Input> of(Script step, CatalogReader catalog) throws IOException {
     StatementPlanner.Source source =
         new StatementPlanner(step, catalog, catalog.storage()::columns, List::of)
             .source()
@@ -103,10 +114,10 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
     }
     StoreCatalog found = catalog.storage().aside();
     for (Read read : source.reads()) {
-      catalog
-          .entry(read)
-          .filter(entry -> entry.name().catalog() == null && !isWritten(entry.name()))
-          .ifPresent(found::willRead);
+      CatalogEntry entry = catalog.entry(read).orElse(null);
+      if (entry != null && entry.name().catalog() == null && !isWritten(entry.name())) {
+        catalog.noteIn(found, entry, read);
+      }
     }
     catalog.outsideVersions(this::isWritten).forEach(version -> found.willRead(List.of(version)));
     for (Plan.Scan scan : Planner.scansOf(source.rows())) {
@@ -122,7 +133,14 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
     Stream<String> versions =
         found.outputsRead().stream()
             .filter(key -> !ManifestKey.parse(key).orElseThrow().path().equals(own));
-    return Stream.concat(Stream.of(found.inputListing().text()), versions.sorted()).toList();
+    return inputsOf(found.inputListing(), versions);
+  }
+
+  private static List<Input> inputsOf(InputListing listing, Stream<String> outputs) {
+    return Stream.concat(
+            Stream.of(new Input(listing.text(), listing.textByHeads())),
+            outputs.sorted().map(Input::new))
+        .toList();
   }
 
   private boolean isDropped(Statement.Change made) {
@@ -134,12 +152,10 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
   }
 
   /** No later step can be planned with that table any more. */
-  private static List<String> filesOf(Statement.CreateExternalTable create, StoreCatalog found)
+  private static List<Input> filesOf(Statement.CreateExternalTable create, StoreCatalog found)
       throws IOException {
     var _ = found.survey(create.table().location(), Catalog.HiddenFiles.AUTO, FolderChoice.ALL);
-    return Stream.concat(
-            Stream.of(found.inputListing().text()), found.outputsRead().stream().sorted())
-        .toList();
+    return inputsOf(found.inputListing(), found.outputsRead().stream());
   }
 
   private boolean isWritten(EntryName name) {

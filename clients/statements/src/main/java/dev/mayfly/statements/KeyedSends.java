@@ -3,7 +3,6 @@ package dev.mayfly.statements;
 import dev.mayfly.catalogs.AttachedCatalogs;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +40,21 @@ record KeyedSends(
 
   /** Those of a Java job. */
   KeyedSends(MayflyClient client, @Nullable CommitKey key) {
-    this(
-        client,
-        key,
-        List.of(),
-        new AtomicReference<>(),
-        asked -> client.api().catalog().key(asked, List.of()));
+    this(client, key, new AtomicReference<>());
+  }
+
+  /** Those of a send that names no targets. */
+  KeyedSends(
+      MayflyClient client, @Nullable CommitKey key, AtomicReference<@Nullable Instant> sentAt) {
+    this(client, key, List.of(), sentAt, asked -> client.api().catalog().key(asked, List.of()));
+  }
+
+  /**
+   * What the notes of an output's key are kept under. Each user has such keys of their own, so its
+   * statement is like nobody else's.
+   */
+  static CommitKey ofOutput(String key) {
+    return new CommitKey("output " + SendNotes.tagOf(key), UUID.randomUUID().toString());
   }
 
   /** What has become of them, unless it has no key. */
@@ -81,11 +90,10 @@ record KeyedSends(
   }
 
   /** Leaves what a retry needs to know of a try that has failed with no job. */
-  void leaveNotes(Submission failed, Exception failure) {
+  void leaveNotes(Map<String, String> origin, Exception failure) {
     if (key == null) {
       return;
     }
-    Map<String, String> origin = failed.resumption().origin();
     long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
     boolean isLate = new EarlierTry(origin).isLate();
     try {

@@ -172,12 +172,12 @@ public final class PreparedChange implements TryPlanner {
         // Another send may have committed meanwhile, and taken the name that this one wants.
         other = outcomeOf(sends.ask().orElseThrow());
         if (other == null) {
-          sends.leaveNotes(sent, e);
+          sends.leaveNotes(sent.resumption().origin(), e);
           throw e;
         }
       } catch (RefusedException e) {
         if (e.refusal().reason() == Refusal.Reason.FORBIDDEN) {
-          sends.leaveNotes(sent, e);
+          sends.leaveNotes(sent.resumption().origin(), e);
         }
         throw e;
       }

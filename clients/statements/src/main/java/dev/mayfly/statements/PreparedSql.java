@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.catalogs.TableCreation;
 import dev.mayfly.catalogs.reading.CatalogReader;
 import dev.mayfly.catalogs.reading.RowShelf;
@@ -15,6 +16,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
@@ -62,7 +64,16 @@ public final class PreparedSql {
   private final Session session;
   private final Script script;
 
+  /** Where a query leaves its clock if its planning fails, since no job then has that. */
+  private final @Nullable CommitKey unplanned;
+
   PreparedSql(MayflyClient client, SystemTables system, FilePart file) {
+    this(client, system, file, null);
+  }
+
+  private PreparedSql(
+      MayflyClient client, SystemTables system, FilePart file, @Nullable CommitKey unplanned) {
+    this.unplanned = unplanned;
     this.client = client;
     this.system = system;
     this.file = file;
@@ -212,18 +223,29 @@ public final class PreparedSql {
   }
 
   /**
-   * The same query as a retry of an output's key, with any clock that it keeps from a failed job.
+   * The same query as a retry of an output's key, with any clock that it keeps from a failed try. A
+   * key that may run again takes none from a try with no job, which a later success would not end.
    */
-  public PreparedSql retrying(String key) throws IOException {
+  public PreparedSql retrying(String key, OnChange onChange) throws IOException {
     JobStatus last = client.api().key(key).job();
     if (last != null && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
       return this;
     }
-    return (last == null ? EarlierTry.NONE : Recipes.earlierTry(client, last.id()))
-        .forRetry(new EarlierTry(SessionOrigin.of(session, file.received())), file.sentAt().get())
-        .clock()
-        .map(then -> new PreparedSql(client, system, file.receivedAt(then)))
-        .orElse(this);
+    EarlierTry before = last == null ? EarlierTry.NONE : Recipes.earlierTry(client, last.id());
+    CommitKey notes = onChange == OnChange.RERUN ? null : KeyedSends.ofOutput(key);
+    if (notes != null && before.day().isEmpty()) {
+      var _ = new KeyedSends(client, notes, file.sentAt()).ask();
+    }
+    return new PreparedSql(
+        client,
+        system,
+        before
+            .forRetry(
+                new EarlierTry(SessionOrigin.of(session, file.received())), file.sentAt().get())
+            .clock()
+            .map(file::receivedAt)
+            .orElse(file),
+        notes);
   }
 
   private Planning planningAt(Instant now) {
@@ -379,11 +401,17 @@ public final class PreparedSql {
       String name, ResultFiles files, Submission.Transacting query, String output) {
     Submission.Transacting work =
         storage -> {
-          PlannedTransaction planned = query.plan(storage);
+          PlannedTransaction planned;
+          try {
+            planned = query.plan(storage);
+          } catch (SqlException | BadInputException e) {
+            new KeyedSends(client, unplanned)
+                .leaveNotes(SessionOrigin.of(session, file.received()), e);
+            throw e;
+          }
           if (file.first() > 0 && session.key() != null && !output.startsWith(Layout.PRINTED)) {
-            storage.willFollow(
-                new EarlierInputs(planningAt(file.received()), file.earlierSteps(), output)
-                    .in(storage));
+            new EarlierInputs(planningAt(file.received()), file.earlierSteps(), output)
+                .noteIn(storage);
           }
           return planned;
         };

@@ -177,8 +177,13 @@ public final class Table implements Snapshots {
   }
 
   /** Whether its history shows that no rows have changed since a version in the catalog. */
-  public boolean hasTheRowsOf(long version) {
-    return SameRows.since(version, History.whole(metadata, storage));
+  public boolean hasTheRowsOf(long version, boolean onlyWentOn) {
+    return SameRows.since(version, onlyWentOn, History.whole(metadata, storage));
+  }
+
+  /** Equal for two heads only if a scan gives the same rows. Upkeep leaves it as it is. */
+  public String contents() {
+    return SameRows.nameOf(metadata) + " " + metadata.schema().asStruct();
   }
 
   /** Whether a roll-back since some time has gone to a snapshot from before it. */

@@ -167,7 +167,8 @@ public final class Upkeep {
     return new CompactionCommit(
         TableWrite.append(table).commit(rows, new Commit.Nothing()),
         identities,
-        files.stream().allMatch(file -> isInPlace(file, table)));
+        files.stream().allMatch(file -> isInPlace(file, table)),
+        table.hasNewFormats());
   }
 
   /** Only rows that must be divided among new partitions go through an exchange. */

@@ -263,6 +263,15 @@ public final class CatalogReader implements CatalogSource {
         .toList();
   }
 
+  /** Notes an input in some storage. A table's upkeep changes only what is read of its past. */
+  public void noteIn(StoreCatalog inputs, CatalogEntry entry, Read read) throws IOException {
+    if (entry.kind() == EntryKind.TABLE && !read.past()) {
+      inputs.willRead(entry, table(entry).contents());
+    } else {
+      inputs.willRead(entry);
+    }
+  }
+
   /** An entry that this planning has read. */
   public Optional<CatalogEntry> entry(Read read) {
     return listed().stream()

@@ -248,7 +248,7 @@ public final class SqlCommand extends SubmittingCommand {
           "EXPLAIN ANALYZE prints its answer, and takes no --output");
     } else if (publishes()) {
       String key = key();
-      PreparedSql query = key != null && retries() ? sql.retrying(key) : sql;
+      PreparedSql query = key != null && retries() ? sql.retrying(key, onChange()) : sql;
       return submit(client, submission(request(text, query), output()));
     }
 

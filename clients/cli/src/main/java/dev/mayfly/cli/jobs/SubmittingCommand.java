@@ -131,7 +131,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
         || json();
   }
 
-  private OnChange onChange() {
+  protected final OnChange onChange() {
     return switch (onChange) {
       case null -> OnChange.REFUSE;
       case "keep" -> OnChange.KEEP;

@@ -233,10 +233,14 @@ public final class StoreCatalog implements Catalog {
 
   /** Notes what a name in the plan stands for. A table's version covers all its files. */
   public void willRead(CatalogEntry entry) {
+    willRead(entry, entry.head() == null ? "" : entry.head().key());
+  }
+
+  /** The same, where any version with these contents would give the plan the same rows. */
+  public void willRead(CatalogEntry entry, String contents) {
     String name = entry.name().schema() + "\0" + entry.name().name();
     String id = name + "\0" + entry.id() + "@";
-    filesRead.foundInCatalog(
-        id + entry.version(), id + (entry.head() == null ? "" : entry.head().key()));
+    filesRead.foundInCatalog(id + entry.version(), id + contents);
     if (entry.madeFromOutput()) {
       outputsRead.foundUnnamed();
     }
@@ -248,8 +252,8 @@ public final class StoreCatalog implements Catalog {
   }
 
   /** Notes what the earlier statements of the plan's file would read now. */
-  public void willFollow(List<String> inputs) {
-    filesRead.foundEarlier(inputs);
+  public void willFollow(List<String> inputs, List<String> byContents) {
+    filesRead.foundEarlier(inputs, byContents);
   }
 
   /** Notes a value that the plan takes from the clock, such as the day. */

@@ -14,13 +14,11 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -40,8 +38,8 @@ public final class FilesRead {
   /** What the plan took from the catalog of tables, and from the clock. */
   private final NavigableSet<String> entries = new ConcurrentSkipListSet<>();
 
-  /** For each of those that is a version of an entry, one that names its head instead. */
-  private final Map<String, String> byHead = new ConcurrentHashMap<>();
+  /** The same, with what each entry holds in place of its version. */
+  private final NavigableSet<String> contents = new ConcurrentSkipListSet<>();
 
   private final NavigableSet<String> clock = new ConcurrentSkipListSet<>();
 
@@ -53,8 +51,10 @@ public final class FilesRead {
   /** A hash of what the earlier statements of its file would read, if it has any. */
   private volatile String earlier = "";
 
-  public void foundEarlier(List<String> inputs) {
+  /** Notes those inputs by their versions, and by their contents. */
+  public void foundEarlier(List<String> inputs, List<String> byContents) {
     earlier = InputListing.EARLIER + shortHash(inputs.stream());
+    contents.add(hash(byContents.stream().map(input -> input + "\0")));
   }
 
   public void clear() {
@@ -63,7 +63,7 @@ public final class FilesRead {
     locations.clear();
     found.clear();
     entries.clear();
-    byHead.clear();
+    contents.clear();
     clock.clear();
   }
 
@@ -84,19 +84,19 @@ public final class FilesRead {
 
   /** Notes an answer of the catalog, such as the version that a name stands for. */
   public void foundInCatalog(String answer) {
-    entries.add(hash(Stream.of(answer)));
+    foundInCatalog(answer, answer);
   }
 
-  /** Notes a version of an entry, by its number and by its head. */
-  public void foundInCatalog(String version, String head) {
-    foundInCatalog(version);
-    byHead.put(hash(Stream.of(version)), hash(Stream.of(head)));
+  /** Notes a version of an entry, by its number and by what it holds. */
+  public void foundInCatalog(String version, String holding) {
+    entries.add(hash(Stream.of(version)));
+    contents.add(hash(Stream.of(holding)));
   }
 
   /** Notes a value that was taken from the clock, which is an input like any other. */
   public void foundOnClock(String reading) {
     clock.add(reading);
-    entries.add(hash(Stream.of(reading)));
+    foundInCatalog(reading);
   }
 
   public List<String> clockReadings() {
@@ -161,10 +161,7 @@ public final class FilesRead {
         shortHash(own.stream().map(file -> file.etag().replace("\"", ""))) + earlier,
         InputFile.count(counted),
         counted.stream().mapToLong(InputFile::size).sum(),
-        byHead.isEmpty()
-            ? null
-            : namesWith.apply(
-                entries.stream().map(each -> byHead.getOrDefault(each, each)).sorted()));
+        contents.equals(entries) ? null : namesWith.apply(contents.stream()));
   }
 
   private static String shortHash(Stream<String> texts) {

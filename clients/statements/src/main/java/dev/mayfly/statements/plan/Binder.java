@@ -335,11 +335,11 @@ final class Binder {
     if (entry == null) {
       throw ResolvedNames.missing(name, table.place());
     }
-    catalog.storage().willRead(entry);
     String suffix = name.table().substring(entry.name().name().length());
-    Read read = open.isEmpty() ? Read.of(entry) : Read.throughView(entry);
-    reads.merge(
-        read.id(), table.asOf() == null && suffix.isEmpty() ? read : read.ofThePast(), Read::and);
+    Read present = open.isEmpty() ? Read.of(entry) : Read.throughView(entry);
+    Read read = table.asOf() == null && suffix.isEmpty() ? present : present.ofThePast();
+    reads.merge(read.id(), read, Read::and);
+    catalog.noteIn(catalog.storage(), entry, read);
     StoredDefinition external =
         entry.kind() == EntryKind.EXTERNAL ? catalog.definition(entry) : null;
     if (external != null && external.isIceberg() && suffix.isEmpty()) {

@@ -86,8 +86,10 @@ public record RetryGuard(
     }
     Found then = firstFound(table, catalog);
     // All rows of a table that has been made since are newer.
+    long version = then.id().equals(table.id()) ? then.version() : 0;
     return new Commit.Spared(
-        then.id().equals(table.id()) ? then.version() : 0,
+        version,
+        table.wentBackOnlyBefore(version),
         refusal.apply(table.name() + " has been written"));
   }
 
@@ -137,7 +139,9 @@ public record RetryGuard(
           refusal.apply(entry.name() + " has been created or replaced"));
     } else if (then.version() != entry.version()
         && entry.kind().hasRows()
-        && !catalog.table(entry).hasTheRowsOf(then.version())) {
+        && !catalog
+            .table(entry)
+            .hasTheRowsOf(then.version(), entry.wentBackOnlyBefore(then.version()))) {
       throw place.error(
           SqlException.Code.TRANSACTION_CONFLICT,
           refusal.apply(entry.name() + " has been written"));

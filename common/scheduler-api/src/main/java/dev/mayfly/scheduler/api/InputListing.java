@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *     statements of its file may follow
  * @param files how many there are, which only serves messages. Below zero if that is not known
  * @param bytes their total size, likewise
- * @param heads as {@code names}, but of the tables' heads, which an accepted loss leaves as they
- *     are while it renumbers their versions. Null if it reads no table, or if that is not known
+ * @param heads as {@code names}, but of what the tables hold, which upkeep and an accepted loss
+ *     leave as it is while they raise their versions. It covers the earlier statements' inputs too.
+ *     Null if it reads no table, or if that is not known
  */
 public record InputListing(
     String names, String etags, long files, long bytes, @Nullable String heads) {
@@ -52,6 +53,11 @@ public record InputListing(
     return names + "." + etags + ".#" + files + "," + bytes;
   }
 
+  /** Like {@link #text}, but the same after upkeep. */
+  public String textByHeads() {
+    return (heads == null ? names : heads) + "." + etags;
+  }
+
   public String textWithHeads() {
     return heads != null && heads.matches(HASH) ? text() + "@" + heads : text();
   }
@@ -60,13 +66,13 @@ public record InputListing(
   public Optional<String> changeSince(InputListing earlier) {
     String[] now = etags.split(EARLIER, 2);
     String[] then = earlier.etags.split(EARLIER, 2);
-    boolean sameNames =
-        names.equals(earlier.names) || (heads != null && heads.equals(earlier.heads));
+    boolean sameHeads = heads != null && heads.equals(earlier.heads);
+    boolean sameNames = sameHeads || names.equals(earlier.names);
     if (sameNames && !now[0].equals(then[0])) {
       return Optional.of("an input file has another ETag, so it was changed, put again or copied");
     } else if (sameNames) {
       // A job from before level 6 has no second hash.
-      return now.length != then.length || etags.equals(earlier.etags)
+      return sameHeads || now.length != then.length || etags.equals(earlier.etags)
           ? Optional.empty()
           : Optional.of(
               "the input of an earlier statement of its file has changed, and only a new key runs"

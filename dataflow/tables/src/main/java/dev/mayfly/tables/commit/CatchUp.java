@@ -6,6 +6,7 @@ import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -58,7 +59,7 @@ record CatchUp(Commit commit, NextHead next) {
     if (!identitiesOf(next.find(keysOf(undone.all()), all)).equals(identitiesOf(undone.added()))) {
       return false;
     } else if (!undone.isEmpty()) {
-      next.replace(undone.undone());
+      next.replace(undone.undone(), Map.of());
     }
 
     return true;
@@ -70,8 +71,7 @@ record CatchUp(Commit commit, NextHead next) {
         && spared.version() != next.baseVersion()
         && !uses.stream()
             .map(each -> each.erased(next))
-            .allMatch(
-                files -> files.isEmpty() || SameRows.in(files, spared.version(), next.start()))) {
+            .allMatch(files -> files.isEmpty() || SameRows.in(files, spared, next.start()))) {
       throw new BadInputException(spared.refusal());
     }
   }

@@ -32,6 +32,9 @@ public record Commit(
   /** In a snapshot's summary, the catalog's version of the table whose rows it has. */
   public static final String VERSION = "mayfly.version";
 
+  /** In a compaction's summary, the id of the last snapshot before it that changed rows. */
+  static final String ROWS_OF = "mayfly.rows-of";
+
   /** The table as the statement saw it. */
   public record Planned(String uuid, int schema, int partitioning, @Nullable Long snapshot)
       implements Serializable {}
@@ -48,8 +51,13 @@ public record Commit(
     public static final Terms NONE = new Terms(null, List.of(), List.of());
   }
 
-  /** Has a commit fail if what it deletes or overwrites has changed since a {@link #VERSION}. */
-  public record Spared(long version, String refusal) implements Serializable {}
+  /**
+   * Has a commit fail if what it deletes or overwrites has changed since a {@link #VERSION}.
+   *
+   * @param onlyWentOn whether the catalog has shown that the table's roll-backs all came before
+   *     that. One that follows the planning is a conflict anyway
+   */
+  public record Spared(long version, boolean onlyWentOn, String refusal) implements Serializable {}
 
   /** The files that go without being read. Files that a tally names go too. */
   public sealed interface Removal extends Serializable {}

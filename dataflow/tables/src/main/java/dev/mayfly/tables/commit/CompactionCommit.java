@@ -10,9 +10,13 @@ import java.util.SortedMap;
  *
  * @param compacted by their keys, the identities of the files whose rows the job has written again
  * @param keepsPartitions whether all of those have the table's present partitioning
+ * @param namesItsRows whether the cluster's level lets its snapshot have {@link Commit#ROWS_OF}
  */
 public record CompactionCommit(
-    Commit commit, SortedMap<String, String> compacted, boolean keepsPartitions)
+    Commit commit,
+    SortedMap<String, String> compacted,
+    boolean keepsPartitions,
+    boolean namesItsRows)
     implements LibraryCommit {
   @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {

@@ -56,7 +56,11 @@ final class Compactor {
                         part -> TableFile.rowsOf(part.removed()) == TableFile.rowsOf(part.added()))
                     .toList());
     if (!intact.isEmpty()) {
-      next.replace(intact);
+      next.replace(
+          intact,
+          compaction.namesItsRows()
+              ? Map.of(Commit.ROWS_OF, SameRows.nameOf(next.table()))
+              : Map.of());
     }
     return intact;
   }

@@ -239,12 +239,14 @@ final class NextHead {
   }
 
   /** Adds a snapshot with the base's rows in other files. */
-  void replace(Change files) {
+  void replace(Change files, Map<String, String> summary) {
     if (TableFile.rowsOf(files.removed()) != TableFile.rowsOf(files.added())) {
       throw new IllegalStateException("a compaction would change the rows of " + commit.table());
     }
     // The library's own rewrite can't bring hidden rows back, as the undoing of a compaction may.
-    apply(deltaOf(files), baseVersion);
+    RowDelta delta = deltaOf(files);
+    summary.forEach(delta::set);
+    apply(delta, baseVersion);
     draft.commit(table(), History.withOperation(table(), DataOperations.REPLACE));
   }
 

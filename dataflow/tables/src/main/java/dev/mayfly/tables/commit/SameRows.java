@@ -10,8 +10,20 @@ import org.apache.iceberg.TableMetadata;
 public final class SameRows {
   private SameRows() {}
 
-  /** Whether a whole history shows only compactions after a version in the catalog. */
-  public static boolean since(long version, TableMetadata whole) {
+  /** Names a table's rows by the snapshot that last changed them, even if that has expired. */
+  public static String nameOf(TableMetadata head) {
+    Snapshot current = head.currentSnapshot();
+    return current == null
+        ? ""
+        : current.summary().getOrDefault(Commit.ROWS_OF, Long.toString(current.snapshotId()));
+  }
+
+  /**
+   * Whether a whole history shows only compactions after a version in the catalog.
+   *
+   * @param onlyWentOn as {@link Commit.Spared#onlyWentOn}
+   */
+  public static boolean since(long version, boolean onlyWentOn, TableMetadata whole) {
     Snapshot snapshot = whole.currentSnapshot();
     if (snapshot == null) {
       return true;
@@ -22,7 +34,7 @@ public final class SameRows {
       }
       snapshot = whole.snapshot(snapshot.parentId());
     }
-    return snapshot != null && !wasRolledBackTo(snapshot, whole);
+    return snapshot != null && (onlyWentOn || !wasRolledBackTo(snapshot, whole));
   }
 
   /**
@@ -31,14 +43,16 @@ public final class SameRows {
    *
    * @param stored the table's head, with the log of its snapshots that a draft lacks
    */
-  public static boolean in(FileChoice files, long version, TableMetadata stored) {
+  public static boolean in(FileChoice files, Commit.Spared spared, TableMetadata stored) {
+    long version = spared.version();
     return Conflicts.afterVersion(version, files.table(), files.storage())
-        .filter(_ -> !Conflicts.wentBackFrom(version, stored, files.storage()))
+        .filter(
+            _ -> spared.onlyWentOn() || !Conflicts.wentBackFrom(version, stored, files.storage()))
         .map(since -> !since.touch(files))
         .orElseGet(() -> files.in(files.table().currentSnapshot(), TableFile::key).isEmpty());
   }
 
-  /** A roll-back records no version, so any may be the newer work. */
+  /** A head has no version for a roll-back, so any may be the newer work. */
   static boolean wasRolledBackTo(Snapshot snapshot, TableMetadata whole) {
     return whole.snapshotLog().stream()
         .anyMatch(

@@ -9,6 +9,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.ResultFiles;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.TestCluster;
@@ -186,5 +187,33 @@ class ClockTest {
     Submission tuesday = retry(MONDAY.plusSeconds(3600));
     assertThatThrownBy(() -> cluster.client().submit(tuesday)).hasMessageContaining("--on-change");
     assertThat(cluster.client().submit(tuesday.onChange(OnChange.KEEP)).id()).isEqualTo(job);
+  }
+
+  @Test
+  void theRetryOfAnOutputKeepsTheDayOfATryThatFailedInPlanning() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "early");
+    Instant tuesday = MONDAY.plusSeconds(3600);
+    for (String key : List.of("kept", "rerun")) {
+      assertThatThrownBy(() -> publish(key, MONDAY, OnChange.REFUSE)).hasMessageContaining("gate");
+    }
+    assertThatThrownBy(() -> publish("kept", tuesday, OnChange.REFUSE))
+        .hasMessageContaining("gate");
+    sql.run("CREATE TABLE gate AS SELECT 1 AS n");
+
+    assertThat(publish("kept", tuesday, OnChange.REFUSE)).containsExactly("2027-01-04");
+    assertThat(publish("other", tuesday, OnChange.REFUSE)).containsExactly("2027-01-05");
+    assertThat(publish("rerun", tuesday, OnChange.RERUN)).containsExactly("2027-01-05");
+  }
+
+  private static List<String> publish(String key, Instant time, OnChange onChange)
+      throws IOException {
+    var files = new ResultFiles("csv", true);
+    PreparedSql sql =
+        new Statements(cluster.client())
+            .prepare("SELECT current_date FROM early.gate", Session.DEFAULT.at(time))
+            .retrying(key, onChange);
+    Submission send = sql.publishing(key, files, storage -> sql.plan(storage, files::write), key);
+    cluster.client().await(cluster.client().submit(send.withKey(key).retrying(true)).id());
+    return cluster.lines(key);
   }
 }

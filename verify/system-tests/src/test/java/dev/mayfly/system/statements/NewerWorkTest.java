@@ -698,6 +698,41 @@ class NewerWorkTest {
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("30", "50", "6");
   }
 
+  /** The statement has failed just after a roll-back, which has left the row of day 4. */
+  private static Analyst failedAfterARollBack(String statement) throws IOException {
+    Analyst sql = withTables();
+    String good = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    sql.run(NEWER + "; ALTER TABLE t EXECUTE rollback_to_snapshot(" + good + ")");
+    failedAndMended(sql.withKey(sql.session().sql().schema()), statement);
+    return sql;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT OVERWRITE t ROWS | INSERT INTO t VALUES (5, 50)",
+        "DELETE FROM t WHERE day = 4; INSERT INTO t ROWS | INSERT INTO t VALUES (5, 50)",
+        "CREATE OR REPLACE TABLE t AS ROWS | COMMENT ON TABLE t IS 'daily'"
+      })
+  void aRollBackBeforeTheFirstSendIsNoNewerWork(String statement, String other) throws IOException {
+    Analyst sql = failedAfterARollBack(statement);
+    sql.run(other);
+
+    sql.withKey(sql.session().sql().schema()).run(statement.replace("ROWS", ROWS));
+
+    assertThat(sql.rows("SELECT n FROM t WHERE day = 4")).containsExactly("6");
+  }
+
+  @Test
+  void norDoesItHideNewerRows() throws IOException {
+    Analyst sql = failedAfterARollBack("INSERT OVERWRITE t ROWS");
+    sql.run(NEWER);
+
+    sql.withKey(sql.session().sql().schema())
+        .assertRefused("INSERT OVERWRITE t " + ROWS, ".t has been written since");
+  }
+
   @Test
   void aRetriedOverwriteGoesOnBesideNewerRowsOfAnotherPartition() throws IOException {
     Analyst sql = withTables();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither its own result nor a table's upkeep stands in the way of a retry. */
@@ -39,7 +40,7 @@ class SoundRetriesTest {
   }
 
   private static Analyst withAFailedReplacement() throws IOException {
-    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    Analyst sql = inNewSchema();
     sql.run("CREATE TABLE raw AS SELECT 'oops' AS v; CREATE TABLE t AS SELECT 1 AS v");
     sql.run("INSERT INTO t VALUES 2");
     assertThatThrownBy(() -> keyed(sql).run(REPLACE)).hasMessageContaining("oops");
@@ -64,9 +65,7 @@ class SoundRetriesTest {
       strings = {"INSERT INTO t VALUES 3;" + OPTIMIZE + EXPIRE, ROLL_BACK, ROLL_BACK + EXPIRE})
   void upkeepDoesNotHideThatRowsHaveChanged(String newer) throws IOException {
     Analyst sql = withAFailedReplacement();
-    String first =
-        sql.rows("SELECT snapshot_id FROM \"t$snapshots\" ORDER BY committed_at").getFirst();
-    sql.run(newer.replace("FIRST", first));
+    sql.run(newer.replace("FIRST", firstSnapshot(sql)));
 
     keyed(sql).assertRefused(REPLACE, ".t has been written since");
   }
@@ -135,5 +134,61 @@ class SoundRetriesTest {
     Command.run(cluster.folder(), "sql", "SELECT 9 AS v", "--output=total", "--replace")
         .assertSucceeded();
     Command.run(cluster.folder(), append).assertFailedWith("not known to be made from its result");
+  }
+
+  /** A table of two files, and a command whose last statement publishes what it has read there. */
+  private static Object[] published(Analyst sql, String file) throws Exception {
+    String name = sql.session().sql().schema();
+    sql.run("CREATE TABLE t AS SELECT 1 AS v; INSERT INTO t VALUES 2");
+    Object[] send = {
+      "sql", file, "--schema=" + name, "--output=" + name, "--key=" + name, "--retry"
+    };
+    Command.run(cluster.folder(), send).assertSucceeded();
+    return send;
+  }
+
+  private static Analyst inNewSchema() throws IOException {
+    return Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT sum(v) FROM t", "CREATE TABLE u AS SELECT * FROM t; SELECT sum(v) FROM u"})
+  void anOutputsRetryIsARepeatAfterUpkeepOfWhatItReadButNotAfterAChange(String file)
+      throws Exception {
+    Analyst sql = inNewSchema();
+    Object[] send = published(sql, file);
+
+    sql.run(OPTIMIZE + EXPIRE + "COMMENT ON TABLE t IS 'tidy'");
+    sql.run("ALTER TABLE t SET PROPERTIES sorted_by = ARRAY['v'];" + OPTIMIZE + EXPIRE);
+    assertThat(sql.rows("SELECT operation FROM \"t$snapshots\"")).containsExactly("replace");
+    Command.run(cluster.folder(), send).assertSucceeded();
+
+    sql.run("INSERT INTO t VALUES 3;" + OPTIMIZE + EXPIRE);
+    Command.run(cluster.folder(), send).assertFailedWith("changed", "--on-change keep");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "SELECT v FROM t UNION ALL SELECT count(*) FROM \"t$files\" | " + OPTIMIZE,
+        "SELECT count(*) FROM \"t$files\" UNION ALL SELECT v FROM t | " + OPTIMIZE,
+        "SELECT * FROM t | ALTER TABLE t ADD COLUMN w INT",
+        "SELECT v FROM t | ALTER TABLE t RENAME COLUMN v TO w; ALTER TABLE t ADD COLUMN v INT",
+        "SELECT v FROM t | " + OPTIMIZE + ROLL_BACK
+      })
+  void itNoticesWhatChangesItsAnswerWithoutANewRow(String query, String change) throws Exception {
+    Analyst sql = inNewSchema();
+    Object[] send = published(sql, query);
+
+    sql.run(change.replace("FIRST", firstSnapshot(sql)));
+
+    Command.run(cluster.folder(), send).assertFailedWith("changed", "--on-change keep");
+  }
+
+  private static String firstSnapshot(Analyst sql) throws IOException {
+    return sql.rows("SELECT snapshot_id FROM \"t$snapshots\" ORDER BY committed_at").getFirst();
   }
 }

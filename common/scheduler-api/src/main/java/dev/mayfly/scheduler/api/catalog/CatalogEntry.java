@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param viewReads the names that a view reads, whatever they mean when it is read
  * @param madeFromOutput whether it has ever been given rows that may have come from an output
  * @param namedAt the sequence of the commit that created or last renamed it, if that was at level 7
+ * @param wentBackAt the version that its last roll-back or accepted loss gave it, if any is known
  * @param attachment only for an attached catalog and its tables
  */
 public record CatalogEntry(
@@ -25,6 +26,7 @@ public record CatalogEntry(
     List<EntryName> viewReads,
     boolean madeFromOutput,
     @Nullable Long namedAt,
+    @Nullable Long wentBackAt,
     @Nullable Attachment attachment) {
   /** One of the cluster's own catalog. */
   public CatalogEntry(
@@ -38,7 +40,19 @@ public record CatalogEntry(
       List<EntryName> viewReads,
       boolean madeFromOutput,
       @Nullable Long namedAt) {
-    this(id, name, kind, owner, version, head, grants, viewReads, madeFromOutput, namedAt, null);
+    this(
+        id,
+        name,
+        kind,
+        owner,
+        version,
+        head,
+        grants,
+        viewReads,
+        madeFromOutput,
+        namedAt,
+        null,
+        null);
   }
 
   /** One that was made from no output. */
@@ -52,5 +66,10 @@ public record CatalogEntry(
       List<Grant> grants,
       List<EntryName> viewReads) {
     this(id, name, kind, owner, version, head, grants, viewReads, false, null);
+  }
+
+  /** Whether it is known to have gone back only before it had some version. */
+  public boolean wentBackOnlyBefore(long earlier) {
+    return wentBackAt != null && wentBackAt <= earlier;
   }
 }

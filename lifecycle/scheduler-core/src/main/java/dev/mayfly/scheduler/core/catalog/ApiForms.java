@@ -56,6 +56,7 @@ public final class ApiForms {
         entry.getViewReadsList().stream().map(ApiForms::of).toList(),
         entry.getMadeFromOutput(),
         entry.getNamedAt() == 0 ? null : entry.getNamedAt(),
+        entry.getUndoneCount() == 0 ? null : entry.getUndoneList().getLast().getLast() + 1,
         entry.hasAttachment() ? of(entry.getAttachment()) : null);
   }
 
