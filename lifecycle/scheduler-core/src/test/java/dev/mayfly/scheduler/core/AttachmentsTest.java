@@ -199,7 +199,7 @@ class AttachmentsTest {
                         .setUser("ana")
                         .addPrivileges(Right.SELECT)));
 
-    assertThat(failureOf(job)).contains("does not own lake");
+    assertThat(failureOf(job)).contains("may not grant SELECT on lake");
   }
 
   @Test
