@@ -55,6 +55,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | What is left | Why | Test |
 |---|---|---|
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
+| [The log goes back to just before a cancel](log-goes-back-to-just-before-a-cancel.md) | Until the next marker has landed, the bucket shows nothing of it | None |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
 | [A job succeeds though another tool has deleted its files since the seal](file-deleted-after-the-seal.md) | Any check leaves a moment after it | `PublishingTest.aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed` |
 | [A delete that is over 35 minutes late removes a newer file](k15-very-late-delete.md) | The bundled store refuses it. Other stores have no such guard | `VeryLateDeleteTest.aDeleteThatOutlastsItsWaitRemovesNoLaterFile` |

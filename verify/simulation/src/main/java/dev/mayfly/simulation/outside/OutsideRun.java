@@ -57,6 +57,12 @@ public final class OutsideRun {
   /** The jobs whose requests neither the log nor the bucket may know any more. */
   private final Set<String> beyondKnowing = new HashSet<>();
 
+  /**
+   * The jobs that had ended with no success when the log went back, until that loss is noticed. It
+   * can't be if the bucket has had no marker since, and those jobs then go on.
+   */
+  private final Set<String> mayRunAgain = new HashSet<>();
+
   private int restores;
 
   public OutsideRun(World world, Settings settings) {
@@ -194,6 +200,11 @@ public final class OutsideRun {
       // A job that has failed since may run again in the new history.
       told.values().removeIf(job -> job.state() != JobState.SUCCEEDED);
     }
+    if (kind == 0) {
+      told.values().stream()
+          .filter(job -> job.state() != JobState.SUCCEEDED)
+          .forEach(job -> mayRunAgain.add(job.id()));
+    }
     restores++;
     leader.restart(
         kind == 1 ? leader.core().snapshot() : backup.log(),
@@ -203,6 +214,7 @@ public final class OutsideRun {
   /** The administrator accepts losses, and decides truthfully what the cluster can't. */
   private void operate() {
     if (leader.core().loss().isPresent()) {
+      mayRunAgain.clear();
       leader.ask(
           number -> new Event.Vouch(number, Event.Vouch.Kind.GIVE_UP_COMMITS),
           reply ->
@@ -257,7 +269,8 @@ public final class OutsideRun {
     boolean applied = other.applied().stream().anyMatch(request -> request.job().equals(committer));
     world.reachIf(succeeded && !job.id().equals(committer), Branch.OUTSIDE_COMMIT_REPEATED);
     Invariant.ALL_OR_NOTHING.require(
-        applied == succeeded || (applied && beyondKnowing.contains(job.id())),
+        applied == succeeded
+            || (applied && (beyondKnowing.contains(job.id()) || mayRunAgain.contains(job.id()))),
         () ->
             "job %s is %s, but the table has %s: %s"
                 .formatted(
