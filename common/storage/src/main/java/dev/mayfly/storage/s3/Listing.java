@@ -26,8 +26,20 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
   private static final int WIDTH = 24;
 
-  /** The keys above {@code after} and up to {@code last}, from a page's token on. */
-  private record Stretch(String after, @Nullable String last, @Nullable String token) {
+  /** A caller's ranges are folders, and most end sooner than guesses within them would. */
+  private static final int MOST_UNCUT_PAGES = 4;
+
+  /**
+   * The keys above {@code after} and up to {@code last}, from a page's token on.
+   *
+   * @param uncutPages how many more pages are fetched in turn, before any guess
+   */
+  private record Stretch(
+      String after, @Nullable String last, @Nullable String token, int uncutPages) {
+    Stretch(String after, @Nullable String last, @Nullable String token) {
+      this(after, last, token, 0);
+    }
+
     boolean endsBefore(String key) {
       return last != null && Keys.compare(key, last) > 0;
     }
@@ -58,8 +70,11 @@ final class Listing {
 
   Optional<List<ObjectInfo>> atMost(int most, List<RangeLister.Range> ranges) throws IOException {
     List<ObjectInfo> objects = new ArrayList<>();
+    int uncut = Math.min(ranges.size(), MOST_UNCUT_PAGES);
     complete(
-        ranges.stream().map(range -> new Stretch(range.after(), range.last(), null)).toList(),
+        ranges.stream()
+            .map(range -> new Stretch(range.after(), range.last(), null, uncut))
+            .toList(),
         most,
         objects);
     return objects.size() > most ? Optional.empty() : Optional.of(sorted(objects));
@@ -144,7 +159,8 @@ final class Listing {
       return new Page(objects, null);
     }
     String token = Xml.required(page, "NextContinuationToken");
-    return new Page(objects, new Stretch(stretch.after(), stretch.last(), token));
+    int uncut = Math.max(0, stretch.uncutPages() - 1);
+    return new Page(objects, new Stretch(stretch.after(), stretch.last(), token, uncut));
   }
 
   private List<Stretch> divideRest(Page page, int mostCuts) {
@@ -152,6 +168,8 @@ final class Listing {
     List<Stretch> stretches = new ArrayList<>();
     if (rest == null) {
       return stretches;
+    } else if (rest.uncutPages() > 0) {
+      return List.of(rest);
     }
     for (String cut : guessCuts(page.objects())) {
       if (stretches.size() >= mostCuts || rest.endsBefore(cut) || cut.equals(rest.last())) {

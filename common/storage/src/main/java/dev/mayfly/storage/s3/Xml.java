@@ -54,8 +54,10 @@ public final class Xml {
 
   /** The text of the first element of that name, or "" if there is none. */
   public static String text(String xml, String name) {
-    List<String> found = all(xml, name);
-    return found.isEmpty() ? "" : unescape(found.getFirst());
+    String open = "<" + name + ">";
+    int start = xml.indexOf(open);
+    int end = start < 0 ? -1 : xml.indexOf("</" + name + ">", start);
+    return end < 0 ? "" : unescape(xml.substring(start + open.length(), end));
   }
 
   public static String required(String xml, String name) throws IOException {

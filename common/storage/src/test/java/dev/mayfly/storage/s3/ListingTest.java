@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RangeLister;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
@@ -16,13 +17,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +40,7 @@ class ListingTest {
   private static final String[] ODD = {"a", "b", "0", "1", "/", " ", "é", "😀", "\uFFFD", "+"};
 
   private final NavigableSet<String> keys = new TreeSet<>(Keys::compare);
+  private final Set<String> starts = ConcurrentHashMap.newKeySet();
   private final AtomicInteger stretches = new AtomicInteger();
 
   @ParameterizedTest
@@ -42,12 +50,8 @@ class ListingTest {
     for (int i = 0; keys.size() < KEYS; i++) {
       keys.add("t/" + name(naming, i, random));
     }
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", this::answer);
-    server.start();
-    URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    var settings = new StorageSettings(List.of(uri), "b", new Credentials("a", "s"));
+    HttpServer server = serve();
+    StorageSettings settings = settingsOf(server);
     try (var store = Stores.open(settings.withKind(StoreKind.S3));
         var careful = Stores.open(settings)) {
       assertThat(careful.list("t/").stream().map(ObjectInfo::key).toList())
@@ -59,6 +63,40 @@ class ListingTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void listsFoldersOfAFewPagesWithNoGuess() throws IOException {
+    List<RangeLister.Range> folders = new ArrayList<>();
+    for (int day = 1; day <= 7; day++) {
+      for (int file = 0; file < 5 * PAGE / 2; file++) {
+        keys.add("t/day=%d/%010d.csv".formatted(day, file));
+      }
+      folders.add(new RangeLister.Range("t/day=" + day + "/", "t/day=" + (day + 1) + "/"));
+    }
+    HttpServer server = serve();
+    try (var store = Stores.open(settingsOf(server).withKind(StoreKind.S3))) {
+      List<ObjectInfo> listed =
+          store.ranges().orElseThrow().atMost(KEYS, "t/", folders).orElseThrow();
+      assertThat(listed.stream().map(ObjectInfo::key).toList()).isEqualTo(List.copyOf(keys));
+      assertThat(starts)
+          .isEqualTo(folders.stream().map(RangeLister.Range::after).collect(Collectors.toSet()));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private HttpServer serve() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+    return server;
+  }
+
+  private static StorageSettings settingsOf(HttpServer server) {
+    URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return new StorageSettings(List.of(uri), "b", new Credentials("a", "s"));
   }
 
   private static String name(String naming, int number, Random random) {
@@ -86,6 +124,7 @@ class ListingTest {
     UrlText.parseQuery(exchange.getRequestURI().getRawQuery())
         .forEach(pair -> query.put(pair.getKey(), pair.getValue()));
     stretches.addAndGet(query.containsKey("start-after") ? 1 : 0);
+    Optional.ofNullable(query.get("start-after")).ifPresent(starts::add);
     String after =
         query.getOrDefault(
             "continuation-token",
