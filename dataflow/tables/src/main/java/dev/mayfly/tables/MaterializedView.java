@@ -12,6 +12,7 @@ import dev.mayfly.operators.exchange.StoredSegment;
 import dev.mayfly.operators.planner.LastRewrite;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.estimates.Costs;
+import dev.mayfly.operators.planner.inputs.Listings;
 import dev.mayfly.operators.reuse.Reuse;
 import dev.mayfly.operators.reuse.StoredParts;
 import dev.mayfly.operators.reuse.TableUse;
@@ -23,19 +24,20 @@ import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.TableMetadata;
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that holds the rows of a query, and the parts from which they can be computed again. */
 public final class MaterializedView {
-  private static final int CONCURRENT_CHECKS = 32;
+  private static final int CONCURRENT_CHECKS = 64;
   private static final String LOST = "the stored ones are lost or damaged";
 
   /** What a refresh runs under, besides its plan. */
@@ -100,10 +102,29 @@ public final class MaterializedView {
   public Refresh refresh(
       Stream<Plan> ways, Circumstances now, Tuning tuning, Catalog catalog, Costs costs)
       throws IOException {
-    Earlier earlier = earlier(now, catalog);
+    ExecutorService threads =
+        Executors.newFixedThreadPool(CONCURRENT_CHECKS + 1, Thread.ofVirtual().factory());
+    try {
+      // The stored parts are checked while the inputs are listed.
+      Future<Earlier> checked = threads.submit(() -> earlier(now, catalog, threads));
+      return refresh(ways, checked, now, tuning, catalog, costs);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private Refresh refresh(
+      Stream<Plan> ways,
+      Future<Earlier> checked,
+      Circumstances now,
+      Tuning tuning,
+      Catalog catalog,
+      Costs costs)
+      throws IOException {
     List<Reuse> tried = new ArrayList<>();
     LastRewrite reusing =
         (plan, inputs) -> {
+          Earlier earlier = Listings.await(checked);
           var reuse =
               new Reuse(
                   plan, inputs, earlier.parts(), earlier.whyNone(), table.layout().isArranged());
@@ -161,7 +182,8 @@ public final class MaterializedView {
             0));
   }
 
-  private Earlier earlier(Circumstances now, Catalog catalog) throws IOException {
+  private Earlier earlier(Circumstances now, Catalog catalog, ExecutorService threads)
+      throws IOException {
     Map<String, String> properties = table.metadata.properties();
     String index = properties.get(ViewProperties.INDEX);
     if (index == null) {
@@ -175,8 +197,7 @@ public final class MaterializedView {
     if (all == null) {
       return new Earlier(StoredParts.NONE, LOST);
     }
-    Set<String> lost = new HashSet<>(lostAmong(all.segments(), now.damage(), catalog));
-    lost.addAll(lostAmong(all.data(), List.of(), catalog));
+    Set<String> lost = lostAmong(all, now.damage(), catalog, threads);
     return new Earlier(
         all.without(segment -> lost.contains(segment.key())),
         lost.isEmpty() ? "its columns, its plan or a time in that plan have changed" : LOST);
@@ -198,35 +219,30 @@ public final class MaterializedView {
     }
   }
 
-  private Set<String> lostAmong(List<StoredSegment> segments, List<Damage> damage, Catalog catalog)
-      throws IOException {
+  private Set<String> lostAmong(
+      StoredParts all, List<Damage> damage, Catalog catalog, ExecutorService threads) {
     Instant stored = Instant.ofEpochMilli(table.metadata.currentSnapshot().timestampMillis());
-    try {
-      return segments.stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  CONCURRENT_CHECKS,
-                  each ->
-                      Optional.of(each.key())
-                          .filter(
-                              _ ->
-                                  damage.stream().anyMatch(known -> known.mayBeOf(each, stored))
-                                      || !isThere(each, catalog))))
-          .flatMap(Optional::stream)
-          .collect(Collectors.toSet());
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    Set<String> lost =
+        all.segments().stream()
+            .filter(each -> damage.stream().anyMatch(known -> known.mayBeOf(each, stored)))
+            .map(StoredSegment::key)
+            .collect(Collectors.toCollection(HashSet::new));
+    Map<String, Future<Boolean>> looks = new HashMap<>();
+    Stream.concat(all.segments().stream(), all.data().stream())
+        .filter(each -> !lost.contains(each.key()))
+        .forEach(each -> looks.put(each.key(), threads.submit(() -> isThere(each, catalog))));
+    looks.entrySet().stream()
+        .filter(look -> !Listings.await(look.getValue()))
+        .forEach(look -> lost.add(look.getKey()));
+    return lost;
   }
 
-  private static boolean isThere(StoredSegment segment, Catalog catalog) {
+  private static boolean isThere(StoredSegment segment, Catalog catalog) throws IOException {
     try (InputStream in =
         catalog.read(new InputFile(segment.key(), segment.size(), ""), segment.size() - 1, 1)) {
       return in.read() >= 0;
     } catch (BadInputException gone) {
       return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

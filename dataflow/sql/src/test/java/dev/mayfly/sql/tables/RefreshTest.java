@@ -11,15 +11,21 @@ import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.estimates.Costs;
 import dev.mayfly.operators.reuse.TableUse;
+import dev.mayfly.storage.ForwardingStore;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.commit.EngineBuild;
+import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +97,36 @@ class RefreshTest {
     return IntStream.range(0, 120)
         .mapToObj(id -> id + "," + value + "\n")
         .collect(Collectors.joining());
+  }
+
+  @Test
+  void partsAreCheckedWhileTheInputsAreListed() throws IOException {
+    ViewLake.View view = views.view(TOTALS);
+    view.refresh();
+    addDay(3);
+    var listed = new CompletableFuture<Boolean>();
+    views.tester =
+        new JobTester(
+            new ForwardingStore(views.lake.store) {
+              @Override
+              public List<ObjectInfo> list(String prefix) throws IOException {
+                if (prefix.startsWith("t")) {
+                  listed.complete(true);
+                }
+                return super.list(prefix);
+              }
+
+              @Override
+              public InputStream read(String key, long offset, long length, String etag)
+                  throws IOException {
+                if (view.cached.contains(key)) {
+                  var _ = listed.orTimeout(1, TimeUnit.MINUTES).join();
+                }
+                return super.read(key, offset, length, etag);
+              }
+            });
+
+    assertThat(view.plan().uses().getFirst().reused()).isEqualTo(2);
   }
 
   @Test

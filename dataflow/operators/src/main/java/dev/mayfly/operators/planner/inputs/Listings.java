@@ -140,7 +140,8 @@ public final class Listings implements AutoCloseable {
     return await(listing(scan, FolderChoice.ALL));
   }
 
-  private static <T> T await(Future<T> result) {
+  /** Waits for what is read beside the planning, and throws its failure unchecked. */
+  public static <T> T await(Future<T> result) {
     try {
       return result.get();
     } catch (InterruptedException e) {
