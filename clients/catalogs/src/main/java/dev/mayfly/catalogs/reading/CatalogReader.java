@@ -321,6 +321,9 @@ public final class CatalogReader implements CatalogSource {
             .filter(entry -> entry.kind() == EntryKind.VIEW || entry.kind() == EntryKind.EXTERNAL)
             .limit(Parallel.TRANSFERS)
             .toList();
+    if (defined.stream().anyMatch(entry -> entry.kind() == EntryKind.EXTERNAL)) {
+      storage.expectListing();
+    }
     if (defined.size() > 1 && !(entries instanceof Overlay)) {
       for (CatalogEntry entry : defined) {
         var read = new FutureTask<>(() -> readDefinition(entry));

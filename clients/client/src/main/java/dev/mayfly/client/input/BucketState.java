@@ -78,7 +78,7 @@ final class BucketState extends RememberedListings {
     }
   }
 
-  private void begin() {
+  void begin() {
     if (begun.compareAndSet(false, true)) {
       Threads.start(start);
     }

@@ -170,6 +170,13 @@ public final class StoreCatalog implements Catalog {
     }
   }
 
+  /** Starts on the three trips that must come before the first listing. */
+  public void expectListing() {
+    if (store instanceof BucketState snapshot) {
+      snapshot.begin();
+    }
+  }
+
   /** The columns of a table that lists none, from the same state of the bucket as its files. */
   public Optional<Schema> columns(String location, Map<String, String> options) throws IOException {
     return TableColumns.at(aside(), location, options);

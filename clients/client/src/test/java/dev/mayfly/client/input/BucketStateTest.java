@@ -24,6 +24,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,29 @@ class BucketStateTest {
   private final AtomicInteger runs = new AtomicInteger();
 
   @TempDir Path scratch;
+
+  @Test
+  void theJournalIsReadAheadOfAListingThatIsExpected() throws IOException {
+    // A process's first plan always reads it ahead.
+    var _ = new StoreCatalog(store, 1).inOneState(StoreCatalog::slots);
+    var asked = new CompletableFuture<String>();
+    ObjectStore watched =
+        new ForwardingStore(store) {
+          @Override
+          public List<ObjectInfo> list(String prefix) throws IOException {
+            asked.complete(prefix);
+            return super.list(prefix);
+          }
+        };
+    String first =
+        new StoreCatalog(watched, 1)
+            .inOneState(
+                catalog -> {
+                  catalog.expectListing();
+                  return asked.orTimeout(1, TimeUnit.MINUTES).join();
+                });
+    assertThat(first).endsWith("changing/");
+  }
 
   @Test
   void twoPutsOfOneFileAreSeenInTheirOrder() throws IOException {
