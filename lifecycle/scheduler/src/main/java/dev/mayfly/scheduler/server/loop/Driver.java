@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -137,7 +138,7 @@ public final class Driver implements AutoCloseable {
 
   /** Runs a step on the loop, to see that it answers. */
   public void probe(Runnable step) {
-    loop.post(step);
+    loop.postBehindFleet(step);
   }
 
   /** Whether the loop waits, for a step or for a lock. */
@@ -188,7 +189,7 @@ public final class Driver implements AutoCloseable {
 
   /** Hands over a connection whose first frame has been checked. */
   public void dialled(Event.Dialled event, WorkerLink link) {
-    loop.post(
+    loop.postBehindFleet(
         () -> {
           if (leading == null) {
             link.redirect();
@@ -208,7 +209,7 @@ public final class Driver implements AutoCloseable {
     if (heartbeat) {
       loop.postForLater(step);
     } else {
-      loop.post(step);
+      loop.postBehindFleet(step);
     }
   }
 
@@ -225,7 +226,7 @@ public final class Driver implements AutoCloseable {
   }
 
   public void disconnected(long connection) {
-    loop.post(
+    loop.postBehindFleet(
         () -> {
           if (leading != null && leading.links().remove(connection)) {
             handle(new Event.Disconnected(connection));
@@ -378,7 +379,8 @@ public final class Driver implements AutoCloseable {
 
   private void postTick() {
     if (leads() && tickQueued.compareAndSet(false, true)) {
-      loop.post(this::tick);
+      // It must not find a worker silent whose heartbeat is in the queue.
+      loop.postBehindFleet(this::tick);
     }
   }
 
@@ -455,8 +457,9 @@ public final class Driver implements AutoCloseable {
       case Effect.Vouched vouched -> leading().waiters().answer(vouched.request(), vouched);
       case Effect.KeyAnswer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.Refuse(var request, var refusal) -> leading().waiters().refuse(request, refusal);
-      case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(leading().term()));
-      case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(leading().term()));
+      case Effect.Invoke invoke ->
+          outside.invoker().accept(invoke, handlerFor(loop::postBehindFleet));
+      case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(loop::post));
     }
   }
 
@@ -464,17 +467,17 @@ public final class Driver implements AutoCloseable {
     return Objects.requireNonNull(leading);
   }
 
-  private Consumer<Event> handlerFor(long term) {
-    return event -> postDuring(term, () -> handle(event));
+  private Consumer<Event> handlerFor(Executor queue) {
+    long term = leading().term();
+    return event -> queue.execute(during(term, () -> handle(event)));
   }
 
-  private void postDuring(long term, Runnable step) {
-    loop.post(
-        () -> {
-          if (leading != null && leading.term() == term) {
-            step.run();
-          }
-        });
+  private Runnable during(long term, Runnable step) {
+    return () -> {
+      if (leading != null && leading.term() == term) {
+        step.run();
+      }
+    };
   }
 
   /** Ends a batch: what it proposed shares an entry, and what it sends shares a wake-up. */
@@ -520,11 +523,11 @@ public final class Driver implements AutoCloseable {
                     feed.failed("an append failed: " + failure);
                   } else if (outcome == AppendOutcome.DONE) {
                     metrics.appended(entry.getRecordsCount(), System.nanoTime() - started);
-                    postDuring(current.term(), current.proposals()::appended);
+                    loop.post(during(current.term(), current.proposals()::appended));
                   } else {
                     // The log reports the lost lead as well, but nothing more may be decided on
                     // the strength of a record that might not be there.
-                    postDuring(current.term(), this::follow);
+                    loop.post(during(current.term(), this::follow));
                   }
                 });
   }

@@ -11,7 +11,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A thread that runs posted steps in order, a batch at a time. */
+/**
+ * A thread that runs posted steps, a batch at a time. What a fleet sends waits in a queue of its
+ * own, which other steps may pass. So a commit waits behind the fleet once, and not again for the
+ * log's answer, and a client does not wait behind it at all.
+ */
 final class Loop implements AutoCloseable {
   /** Each source bounds what it posts, so this is reached only past the design's load. */
   private static final int CAPACITY = 1 << 18;
@@ -22,6 +26,7 @@ final class Loop implements AutoCloseable {
   private record Posted(Runnable step, boolean urgent, long atNanos) {}
 
   private final BlockingQueue<Posted> queue = new LinkedBlockingQueue<>(CAPACITY);
+  private final BlockingQueue<Posted> fleet = new LinkedBlockingQueue<>(CAPACITY);
   private final Semaphore wakes = new Semaphore(0);
   private final Queue<Runnable> ownSteps = new ArrayDeque<>();
   private final Metrics metrics;
@@ -37,7 +42,7 @@ final class Loop implements AutoCloseable {
     this.metrics = metrics;
     this.afterBatch = afterBatch;
     this.fatal = fatal;
-    metrics.watchLoopQueue(queue::size);
+    metrics.watchLoopQueue(() -> queue.size() + fleet.size());
   }
 
   void start() {
@@ -48,18 +53,23 @@ final class Loop implements AutoCloseable {
    * Queues a step, and waits if the queue is full. Once the loop has stopped, steps are dropped.
    */
   void post(Runnable step) {
-    post(step, true);
+    post(queue, step, true);
+  }
+
+  /** As {@link #post(Runnable)}, but the step runs after all earlier ones, and may be passed. */
+  void postBehindFleet(Runnable step) {
+    post(fleet, step, true);
   }
 
   /**
-   * As {@link #post(Runnable)}, and in the same order, but the step waits until another wakes the
+   * As {@link #postBehindFleet}, and in the same order, but the step waits until another wakes the
    * loop or a batch is full. To wake for each would cost several times as much as such a step.
    */
   void postForLater(Runnable step) {
-    post(step, false);
+    post(fleet, step, false);
   }
 
-  private void post(Runnable step, boolean urgent) {
+  private void post(BlockingQueue<Posted> to, Runnable step, boolean urgent) {
     if (Thread.currentThread().equals(thread)) {
       // A future that was already complete calls back here, and the loop must not wait for itself.
       ownSteps.add(step);
@@ -67,16 +77,16 @@ final class Loop implements AutoCloseable {
     }
     Posted posted = new Posted(step, urgent, System.nanoTime());
     boolean interrupted = false;
-    boolean queued = queue.offer(posted);
+    boolean queued = to.offer(posted);
     while (!queued && !stopped) {
       try {
-        queued = queue.offer(posted, 1, TimeUnit.SECONDS);
+        queued = to.offer(posted, 1, TimeUnit.SECONDS);
       } catch (InterruptedException e) {
         // Giving up could skip a committed entry.
         interrupted = true;
       }
     }
-    if (urgent || queue.size() >= BATCH) {
+    if (urgent || to.size() >= BATCH) {
       wakes.release();
     }
     if (interrupted) {
@@ -94,17 +104,23 @@ final class Loop implements AutoCloseable {
 
   private void run() {
     List<Posted> batch = new ArrayList<>(BATCH);
+    List<Posted> behind = new ArrayList<>(BATCH);
     try {
       while (!stopped) {
         wakes.acquire();
         wakes.drainPermits();
-        if (queue.drainTo(batch, BATCH) == BATCH) {
+        // These are taken first, so that none passes a step that was posted before it.
+        if (fleet.drainTo(behind, BATCH) == BATCH) {
           wakes.release();
         }
+        queue.drainTo(batch);
+        batch.addAll(behind);
+        behind.clear();
         batch.stream()
             .filter(Posted::urgent)
-            .findFirst()
-            .ifPresent(first -> metrics.loopWaited(System.nanoTime() - first.atNanos()));
+            .mapToLong(posted -> System.nanoTime() - posted.atNanos())
+            .max()
+            .ifPresent(metrics::loopWaited);
         batch.forEach(posted -> posted.step().run());
         batch.clear();
         do {
