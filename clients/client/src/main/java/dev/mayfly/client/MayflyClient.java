@@ -67,11 +67,22 @@ public final class MayflyClient implements AutoCloseable {
    */
   public static MayflyClient connect(Profile profile, WaitLimits limits, Consumer<String> notices)
       throws IOException {
+    return connect(profile, limits, RetryLimits.Repeats.NONE, notices);
+  }
+
+  /** Connects a server that is near the store, and so asks again if a read or a listing is late. */
+  public static MayflyClient connectNearby(Profile profile, WaitLimits limits) throws IOException {
+    return connect(profile, limits, RetryLimits.Repeats.READS, _ -> {});
+  }
+
+  private static MayflyClient connect(
+      Profile profile, WaitLimits limits, RetryLimits.Repeats repeats, Consumer<String> notices)
+      throws IOException {
     if (!profile.hasStorage()) {
       throw new IOException(
           "this needs the bucket's keys, which only a trusted user's profile has");
     }
-    var patience = new RetryLimits(STORAGE_STALL, limits.outage());
+    var patience = new RetryLimits(STORAGE_STALL, limits.outage(), repeats);
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
         Stores.open(StorageSettings.fromEnvironment(profile.environment()), patience),

@@ -23,8 +23,7 @@ record Cluster(MayflyClient own, String secret) {
           "the environment variable " + SignedIn.GATEWAY_VARIABLE + " is not set");
     }
     return new Cluster(
-        MayflyClient.connect(
-            new Profile(schedulers, secret, environment), WaitLimits.BRIEF, _ -> {}),
+        MayflyClient.connectNearby(new Profile(schedulers, secret, environment), WaitLimits.BRIEF),
         secret);
   }
 
