@@ -38,7 +38,7 @@ That is extrapolated, since a process here may have only 20,000 descriptors. A r
 | A worker keeps a silent connection for 3 s, and asks the others after 1 s | It used to hang up after 1.5 s, so a late leader got its whole fleet's handshakes again | Not timed by itself |
 | A new worker gives the leader 1 s before it dials the others | In a crowd, nearly every worker shook hands with a follower too. The price is 0.75 s for one that starts just as its leader falls silent | Not timed by itself |
 
-The tick already visited only the workers that were silent or in trouble. Questions and snapshots still run on the loop.
+The tick already visited only the workers that were silent or in trouble. Questions and snapshots still run on the loop, [ahead of the fleet's frames](a-full-loop.md).
 
 ## All of it together
 

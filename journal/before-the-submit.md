@@ -50,3 +50,56 @@ It now answers as S3 does. Both halves of the table used the mended front.
 
 A cluster on MinIO lists a table whole and page by page, because only such a listing can be checked. The fleet's store was MinIO, so its runs gain only on another store.
 Workers are still invoked at the reservation, [as before](starting-a-fleet.md#invoking-before-the-submit).
+
+## In a gateway
+
+With planning in a gateway, [the fleet](where-the-time-goes/beside-the-last-release.md) still took 3.0 s from the launch to the next night's reservation. I sampled a planner's thread every 10 ms under
+`bench full-size --size 6GB --file-size 400KB --nights 2 --skip-plain`, which has 19,000 files, TLS and S3's latency. This is one refresh on a busy machine, with four workers and so with few stored parts.
+
+| Seconds | On what |
+|---|---|
+| 0.65 | The command's JVM and its request, until the planner has the statement |
+| 0.2 | The cluster's status, the catalog and the definitions |
+| 0.1 | The view's index, and a look at each stored part. The fleet's view has hundreds, which were read 32 at a time |
+| 0.75 | The stamp, the journal of puts, and the listing |
+| 0.1 | Planning |
+| 0.1 | The second look, the reservation and the submit |
+
+Four things changed.
+
+| Change | Its own gain |
+|---|---|
+| A folder's first four pages are fetched in turn, with no guess | See below |
+| A gateway sends a late read or listing again. No client did, and one request in 300 is up to 1.25 s late | See below |
+| A refresh checks its stored parts while it lists, 64 at a time | Its wait of 0.07 to 0.2 s is gone, in four refreshes with five workers. With the fleet's hundreds of parts it should be several times that, which was not measured |
+| The stamp and the journal are asked for while the definitions are read | One or two trips by design. No run could tell it from the noise |
+
+One process listed seven folders of 2,117 files 100 times in each way, in turn, from a server with S3's latency and no TLS. The machine was busy.
+
+| | Median, ms | Mean | Slowest tenth | Requests | MB |
+|---|---|---|---|---|---|
+| With guesses | 495 | 609 | 1,356 | 69 | 7.0 |
+| Pages in turn | 443 | 496 | 600 | 24 | 2.4 |
+| And late ones sent again | 433 | 447 | 553 | 24 | 2.4 |
+
+Doubling the number of guesses with each page would not have done it, since the nearest guess is the one that is always empty.
+
+**The whole command gained less than its runs vary.** With 15,211 files and 28 workers, on a quiet machine of 32 cores, these are seconds before the submit. The later build lacks the repeats.
+
+| | Before | After |
+|---|---|---|
+| The first night | 2.39, 1.97, 2.05 | 2.05, 1.82, 1.91 |
+| The next night | 3.01, 2.63, 1.91 | 2.13, 2.49, 1.72 |
+| A refresh sent over and over, with the changes switched off and on: the median of 12 | 1.66 | 1.63 |
+
+## Why workers still start at the reservation
+
+The hope was to hide all 3 s behind the workers' start. But nothing says how many to start until the new day's folder has been listed, and by the first table that leaves a lead of 0.2 to 0.4 s. None of these was built.
+
+| Invoke when | Lead here, s | |
+|---|---|---|
+| A gateway gets a statement that was wide last time | 1.2 | A refresh that finds nothing new would start 3,000 workers, for about $0.30 each time, and no job would pay |
+| The view's index is read | 1.0 | The same |
+| A page shows files that no stored part covers | 0.2 to 0.4 | It is evidence, but the listing would have to know of views, and the leader would need a bill with no job |
+
+On 10,000 workers, 3.6 s lay between the reservation and the submit. I take little of that for lost: the workers had been invoked, only 884 were there for a task at once, and 208 came in the next second.
