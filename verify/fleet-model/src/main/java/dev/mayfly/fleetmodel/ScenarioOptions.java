@@ -86,8 +86,8 @@ public final class ScenarioOptions {
 
   @Option(
       names = "--planning-seconds",
-      description = "From the launch to the reservation. Default: 2.2, as it took on the rig.")
-  private double planningSeconds = 2.2;
+      description = "From the launch to the reservation. Default: 2.7, as it took on the rig.")
+  private double planningSeconds = 2.7;
 
   @Option(names = "--faults", description = "Percent of the invocations. Default: 5.")
   private double faults = 5;

@@ -31,7 +31,7 @@ public record Ground(
 
   /** The fleet that measures the full size: 220 hosts of 8 virtual cores, and 32 store nodes. */
   public static final Ground RIG =
-      new Ground(3000.0 / 220, 2.2, 45, 60, 200, 1e-4, 7000, 5000, 8e9, true);
+      new Ground(3000.0 / 220, 1.4, 45, 60, 200, 1e-4, 7000, 5000, 8e9, true);
 
   /** Lambda and S3 as they are documented. No run has checked it. */
   public static final Ground CLOUD =

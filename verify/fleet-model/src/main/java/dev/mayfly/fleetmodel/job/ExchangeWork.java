@@ -17,11 +17,8 @@ import java.util.function.UnaryOperator;
 
 /** A task that totals some accounts of many segments again, for an exchange or for the result. */
 final class ExchangeWork implements Work {
-  /**
-   * Merges on a fleet computed for 190 ns a row, and collected for 15. One that is fetched quickly
-   * now takes a quarter less, but fetches first. The model has neither.
-   */
-  private static final double NANOS_PER_ROW = 205;
+  /** What merges took on a fleet, with compiling and collecting. */
+  private static final double NANOS_PER_ROW = 140;
 
   /** To join a group, work out its row and write it. */
   private static final double SECONDS_PER_RESULT = 0.4e-6;

@@ -1,6 +1,7 @@
 package dev.mayfly.fleetmodel.leader;
 
 import dev.mayfly.fleetmodel.ground.Store;
+import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
@@ -23,10 +24,18 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
-/** Drives one core as the server does. Its own computing takes no time. */
+/** Drives one core as the server does. Its events wait in one queue for its machine. */
 public final class LeaderProcess {
   /** Until a majority has an entry on disk. */
   private static final int LOG_MS = 8;
+
+  /** What its machine takes for a new worker: the handshake, the ticket and the first grant. */
+  private static final double MS_PER_DIAL = 0.8;
+
+  private static final double MS_PER_HEARTBEAT = 0.04;
+
+  /** For any other event, and for each record of the log. */
+  private static final double MS_PER_STEP = 0.1;
 
   /** Makes the core. {@code SchedulerCore::new} is the product's. */
   public interface CoreMaker {
@@ -49,6 +58,9 @@ public final class LeaderProcess {
   /** One term. What it has begun is lost with it. */
   private Node term;
 
+  private double busyUntilMs;
+  private long queued;
+  private boolean ticking;
   private long numbers;
   private boolean endedAJob;
 
@@ -78,7 +90,33 @@ public final class LeaderProcess {
   }
 
   public void tick() {
-    core.handle(new Event.Tick(), now());
+    if (!ticking) {
+      ticking = true;
+      inTurn(
+          MS_PER_STEP,
+          () -> {
+            ticking = false;
+            core.handle(new Event.Tick(), now());
+          });
+    }
+  }
+
+  /** Runs a step once those before it have had their time. */
+  private void inTurn(double millis, Runnable step) {
+    busyUntilMs = Math.max(busyUntilMs, (double) world.nowMs());
+    long waitMs = (long) busyUntilMs - world.nowMs();
+    busyUntilMs += millis;
+    if (waitMs == 0 && queued == 0) {
+      step.run();
+    } else {
+      queued++;
+      term.after(
+          waitMs,
+          () -> {
+            queued--;
+            step.run();
+          });
+    }
   }
 
   public boolean hasEndedAJob() {
@@ -101,6 +139,9 @@ public final class LeaderProcess {
         electionMs,
         () -> {
           term = new Node(world);
+          busyUntilMs = 0;
+          queued = 0;
+          ticking = false;
           core.lead(now());
         });
   }
@@ -122,7 +163,14 @@ public final class LeaderProcess {
   }
 
   public void handle(Event event) {
-    core.handle(event, now());
+    double millis =
+        switch (event) {
+          case Event.Dialled _ -> MS_PER_DIAL;
+          case Event.Received(long _, FromWorker message) when message.hasHeartbeat() ->
+              MS_PER_HEARTBEAT;
+          default -> MS_PER_STEP;
+        };
+    inTurn(millis, () -> core.handle(event, now()));
   }
 
   /** Sends a client's request. */
@@ -163,7 +211,7 @@ public final class LeaderProcess {
           () -> {
             List<LogRecord> entry = List.copyOf(proposed);
             proposed.clear();
-            apply(entry);
+            inTurn(entry.size() * MS_PER_STEP, () -> apply(entry));
           });
     }
   }

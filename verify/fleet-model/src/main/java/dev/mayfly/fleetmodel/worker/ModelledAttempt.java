@@ -37,6 +37,9 @@ final class ModelledAttempt {
   /** What its threads and its host use for it, however few bytes come. */
   private static final double IDLING_CORES = 0.04;
 
+  /** What the rig's hosts use to pace a link that is in use, however slow it is. */
+  private static final double PACING_CORES = 0.06;
+
   /** A checkpoint that is being packed or uploaded. */
   private record Saving(
       Saved.Sequel sequel, Checkpoint checkpoint, Upload upload, long beganAtMs) {}
@@ -183,13 +186,18 @@ final class ModelledAttempt {
     double coming = current().ask(appetite, packing != null || !current().equals(inflow));
     double ready = Math.min(inflow.total, inflow.fetched + coming) - inflow.taken;
     wantedSeconds = Math.min(most, owed) + Math.min(appetite, ready) * secondsPerByte();
-    double relaying = inflow.isInput() ? coming * site.ground().relayNanosPerByte() * 1e-9 : 0;
+    double relaying = inflow.isInput() ? relaySecondsFor(coming) : 0;
     wantedCores =
         (wantedSeconds + relaying + Ground.ROUND_SECONDS * IDLING_CORES) * sandbox.host.slowness();
     sandbox.host.cores.ask(wantedCores);
     if (!unsent.isEmpty()) {
       unsent.element().upload().ask();
     }
+  }
+
+  private double relaySecondsFor(double bytes) {
+    double byBytes = bytes * site.ground().relayNanosPerByte() * 1e-9;
+    return byBytes == 0 ? 0 : byBytes + Ground.ROUND_SECONDS * PACING_CORES;
   }
 
   /** The link serves the next task once this one has all its input. */

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts workers on hosts, lets them live round by round, and bills them. */
 public final class Platform {
-  /** The leader sent 3,000 calls in 0.4 to 1.2 s. */
-  private static final double MS_PER_CALL = 0.25;
+  /** Fitted to when a fleet's workers had their first task, with TLS. */
+  private static final double MS_PER_CALL = 0.7;
 
   private static final double SHORTEST_COLD_MS = 100;
   private static final double LONGEST_COLD_MS = 1000;

@@ -15,7 +15,7 @@ final class Sandbox {
   /**
    * What a scan computes for each byte at first, beyond the usual, with compiling and collecting.
    */
-  private static final double COLD_NANOS_PER_BYTE = 8;
+  private static final double COLD_NANOS_PER_BYTE = 5;
 
   /** That falls by a factor of e with every so many bytes. */
   private static final double BYTES_TO_WARM = 600e6;
