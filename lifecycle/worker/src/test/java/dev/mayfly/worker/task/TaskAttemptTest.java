@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.PlanningTask;
+import dev.mayfly.api.task.Snapshot;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
@@ -26,6 +30,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskAttemptTest {
@@ -343,6 +349,40 @@ class TaskAttemptTest {
     Scripted keeps = new Scripted(_ -> true, snapshot -> objects(objects).forEach(snapshot::keep));
 
     assertThat(checkpoint(grants.of(keeps, 0, 1)).getKeptCount()).isEqualTo(objects);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 0", "1000, 1"})
+  void aPlanIsStoredOnlyIfItIsTooLargeForTheLog(int tasks, int objects) throws Exception {
+    Checkpoint result = finish(grants.of(new PlansTasks(tasks), 0, 1));
+
+    assertThat(result.getPlan(0).getTasksCount()).isEqualTo(tasks);
+    assertThat(result.getKeptCount()).isEqualTo(objects);
+  }
+
+  private record PlansTasks(int tasks) implements PlanningTask {
+    @Override
+    public List<TaskGraph.Stage> stages() {
+      List<TaskGraph.Task> all =
+          Collections.nCopies(tasks, new TaskGraph.Task(0, 1, 0, noise(2000)));
+      return List.of(new TaskGraph.Stage("planned", this, List.of(), all, 0));
+    }
+
+    @Override
+    public void restore(TaskContext context) {}
+
+    @Override
+    public boolean step() {
+      return false;
+    }
+
+    @Override
+    public long position() {
+      return 1;
+    }
+
+    @Override
+    public void snapshot(Snapshot snapshot) {}
   }
 
   private Grant.Builder copiesItsState(int size) throws IOException {
