@@ -10,4 +10,6 @@
 
 **Test.** `AttachedReadsTest.aTableCanBeTakenFromItsCreator` and `aSchemasGrantOptionReachesATableThatHasNoGrantsYetAndNoFurther`. Both failed without the fix, and the second also without its last sentence.
 
+A tester of that fix, a model, had Spark rename the table and rename it back, which returned it to its creator. The new owner now goes to every entry with its UUID: `aChangeOfOwnerFollowsARenamedTable`, which failed without that.
+
 **Cost.** Only the schema's owner can make the first grant on a table that has taken the name of one with grants.

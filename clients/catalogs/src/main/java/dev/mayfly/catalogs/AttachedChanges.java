@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans what changes an attached catalog's definitions, and refuses what Mayfly leaves to others.
@@ -166,15 +167,7 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
         return Optional.empty();
       } else if (revokes) {
         // Its grants under an earlier name would count again if it went back to that.
-        Attachment own = Attachment.ofTable(table.version().uuid());
-        return Optional.of(
-            catalogs.all().entries().stream()
-                .filter(
-                    each ->
-                        own.equals(each.attachment())
-                            && Objects.equals(name.catalog(), each.name().catalog()))
-                .map(change)
-                .toList());
+        return Optional.of(entriesOf(table).map(change).toList());
       } else if (table.governor().equals(entry)) {
         return Optional.of(List.of(change.apply(table.governor())));
       }
@@ -194,5 +187,29 @@ public record AttachedChanges(AttachedCatalogs catalogs, Entries log, SignedIn u
             List.of());
     return Optional.of(
         revokes ? List.of() : List.of(Write.attach(name, attachment, entry), change.apply(made)));
+  }
+
+  /** The writes that give a table an owner, also under any earlier name to which it may go back. */
+  public Optional<List<Write>> handOver(EntryName name, String owner) throws IOException {
+    Function<CatalogEntry, Write> change = entry -> Write.setOwner(entry, owner);
+    List<Write> own = rights(name, false, change).orElse(null);
+    if (own == null) {
+      return Optional.empty();
+    }
+    CatalogRequest request = CatalogRequest.named(List.of(name));
+    AttachedTable table = catalogs.open(name, log.read(request).entries(), request);
+    Stream<CatalogEntry> others =
+        table == null ? Stream.empty() : entriesOf(table).filter(each -> !each.name().equals(name));
+    return Optional.of(Stream.concat(own.stream(), others.map(change)).toList());
+  }
+
+  /** Those that the user can see, under any name. */
+  private Stream<CatalogEntry> entriesOf(AttachedTable table) throws IOException {
+    Attachment own = Attachment.ofTable(table.version().uuid());
+    return catalogs.all().entries().stream()
+        .filter(
+            each ->
+                own.equals(each.attachment())
+                    && Objects.equals(table.name().catalog(), each.name().catalog()));
   }
 }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -88,10 +89,9 @@ final class EntryChanges {
 
   Draft setOwner(Statement.SetOwner set) throws IOException {
     Target target = set.target();
-    Function<CatalogEntry, Write> change = entry -> Write.setOwner(entry, set.owner());
     return target.name().isAttached() && target.kind() == Target.Kind.TABLE
-        ? ofAttached(target, false, change)
-        : Draft.of(change.apply(binder.resolve(target).require(target)));
+        ? found(target, catalog.attachedChanges().handOver(UsedNames.nameOf(target), set.owner()))
+        : Draft.of(Write.setOwner(binder.resolve(target).require(target), set.owner()));
   }
 
   Draft rights(Statement.Rights rights) throws IOException {
@@ -115,16 +115,13 @@ final class EntryChanges {
                 ? Write.revoke(entry, grantee, privileges, rights.grantOption())
                 : Write.grant(entry, grantee, privileges, rights.grantOption());
     return target.name().isAttached()
-        ? ofAttached(target, rights.revokes(), change)
+        ? found(
+            target,
+            catalog.attachedChanges().rights(UsedNames.nameOf(target), rights.revokes(), change))
         : Draft.of(change.apply(binder.resolve(target).requireAnyKind(target)));
   }
 
-  private Draft ofAttached(Target target, boolean revokes, Function<CatalogEntry, Write> change)
-      throws IOException {
-    return Draft.of(
-        catalog
-            .attachedChanges()
-            .rights(UsedNames.nameOf(target), revokes, change)
-            .orElseThrow(() -> ResolvedNames.missing(target.name(), target.place())));
+  private static Draft found(Target target, Optional<List<Write>> writes) {
+    return Draft.of(writes.orElseThrow(() -> ResolvedNames.missing(target.name(), target.place())));
   }
 }

@@ -283,6 +283,21 @@ class AttachedReadsTest {
   }
 
   @Test
+  void aChangeOfOwnerFollowsARenamedTable() throws Exception {
+    Analyst kim = Analyst.untrusted(cluster, "kim");
+    create("first", "1|a");
+    admin.run("ALTER TABLE lake.db.first SET AUTHORIZATION kim");
+    var first = TableIdentifier.of("db", "first");
+    var second = TableIdentifier.of("db", "second");
+
+    server.catalog().renameTable(first, second);
+    admin.run("ALTER TABLE lake.db.second SET AUTHORIZATION somebody");
+    server.catalog().renameTable(second, first);
+
+    kim.isDenied("SELECT * FROM lake.db.first");
+  }
+
+  @Test
   void aSchemasGrantOptionReachesATableThatHasNoGrantsYetAndNoFurther() throws Exception {
     Analyst ivy = Analyst.untrusted(cluster, "ivy");
     Analyst jo = Analyst.untrusted(cluster, "jo");

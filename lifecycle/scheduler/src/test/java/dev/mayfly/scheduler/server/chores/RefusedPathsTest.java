@@ -110,7 +110,7 @@ class RefusedPathsTest {
     status = answer;
     code = error;
     assertThat(run(new Effect.InScratch(1, new Effect.Delete(List.of("a", "b")))))
-        .isInstanceOf(passes ? Event.Done.class : Event.Failed.class);
+        .isInstanceOf(passes ? Event.Shut.class : Event.Failed.class);
   }
 
   /** A denial can be lifted and an outage can pass, and then a late write would publish. */
