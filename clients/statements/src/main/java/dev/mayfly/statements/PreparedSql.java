@@ -129,6 +129,11 @@ public final class PreparedSql {
     return changeType().isPresent() ? Schema.of() : rows().schema();
   }
 
+  /** Whether it is a {@code SHOW} or the like, which seldom needs a job. This plans nothing. */
+  public boolean onlyAsks() {
+    return !(script.statement() instanceof Statement.Query) && system.answers(script);
+  }
+
   /** Its rows, if it only asks about the catalog and they need no job. */
   public Optional<Outcome.Rows> answer() throws IOException {
     if (!system.answers(script)) {

@@ -262,6 +262,8 @@ public final class SqlCommand extends SubmittingCommand {
     String path = PrintedResult.newPath(client);
     // Nothing of it is kept for a key to return.
     Submission unkeyed = withOptions(submission(request, path)).retrying(false).withKey(null);
+    // A gateway hands back only jobs, so both would plan it.
+    mayHandOver &= !sql.onlyAsks();
     JobStatus first = handOver(client, unkeyed).orElse(null);
     Optional<Outcome.Rows> answer = first == null ? sql.answer() : Optional.empty();
     if (answer.isPresent()) {

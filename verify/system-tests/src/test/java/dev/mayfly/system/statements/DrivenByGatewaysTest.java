@@ -251,6 +251,27 @@ class DrivenByGatewaysTest {
   }
 
   @Test
+  void aCommandKeepsAQuestionAboutTheCatalogToItself() throws Exception {
+    try (Watched command = Watched.start()) {
+      var handovers = new AtomicInteger();
+      command
+          .toGateway()
+          .follow(
+              request -> {
+                handovers.addAndGet(request.startsWith("POST") ? 1 : 0);
+                return Fate.PASS;
+              });
+
+      assertThat(command.run("SHOW TABLES", "--no-header").assertSucceeded()).isEqualTo("a\nb\nc");
+      assertThat(command.run("EXPLAIN SELECT * FROM a").assertSucceeded()).isNotEmpty();
+      assertThat(handovers).hasValue(0);
+
+      command.run("SELECT * FROM a").assertSucceeded();
+      assertThat(handovers).hasValue(1);
+    }
+  }
+
+  @Test
   void aCommandDoesWithoutAGatewayThatIsDown() throws Exception {
     Analyst sql = withTables();
     cluster.nodes().stop(GATEWAY);
