@@ -17,11 +17,14 @@ public interface RowFilter extends Serializable {
     public static final Bounds ONLY_NULLS = new Bounds(null, false, true);
   }
 
+  /** A row group, with its bytes as they are stored, and whether it has an index of its pages. */
+  record Group(long rows, long bytes, boolean isIndexed) {}
+
   /** Whether the job may keep one of some rows, given their columns' bounds by name. */
   boolean mayKeep(Function<String, Bounds> columns);
 
-  /** The same, where the number of those rows is known. */
-  default boolean mayKeep(long rows, Function<String, Bounds> columns) {
+  /** The same, where those rows are a row group. */
+  default boolean mayKeep(Group group, Function<String, Bounds> columns) {
     return mayKeep(columns);
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * A table's data files, and their division into tasks. A task's positions count the bytes of its
@@ -31,6 +32,15 @@ public final class TableFiles {
 
   /** A small table may still have this many, or a join would wait while one worker reads it. */
   private static final int PIECES_OF_A_SMALL_TABLE = 8;
+
+  /**
+   * A piece of a row group without an index of pages fetches all that lies before it. So more
+   * pieces than this save little time, and each costs half of the group's bytes.
+   */
+  private static final int PIECES_OF_A_PLAIN_GROUP = 4;
+
+  /** With this many files in a task, what its cuts waste is not worth a wait for footers. */
+  private static final int MANY_FILES = 8;
 
   private static final int COMPRESSED_TEXT_EXPANSION = 5;
   static final int PARQUET_EXPANSION = 3;
@@ -124,7 +134,7 @@ public final class TableFiles {
   public List<Task> taskPerFile() {
     return files.isEmpty()
         ? List.of(whole())
-        : files.stream().map(file -> cut(List.of(file), 1, files.size()).getFirst()).toList();
+        : files.stream().map(file -> cut(List.of(file), 1, files.size(), 0).getFirst()).toList();
   }
 
   /** The work of reading it all: its {@link #estimatedBytes}, and a little for each file. */
@@ -145,12 +155,47 @@ public final class TableFiles {
    * its files allow. There is always at least one.
    */
   public List<Task> evenTasks(long count) {
-    return cut(files, count, count);
+    return cut(files, count, count, 0);
   }
 
-  private List<Task> cut(List<InputFile> files, long count, long allTasks) {
+  /**
+   * The same, or fewer where cuts inside large row groups would not repay the bytes that they
+   * waste. See journal/sharing-a-row-group.md.
+   *
+   * @param plainGroupBytes gives the size of the row groups if they have no index of their pages,
+   *     and otherwise zero. It is asked only if that may matter.
+   */
+  public List<Task> evenTasks(long count, LongSupplier plainGroupBytes) {
+    // Mayfly's own row groups are small.
+    long largest =
+        files.stream()
+            .filter(file -> !file.isPublished())
+            .filter(file -> FileKind.of(file, options).syntax() == Syntax.PARQUET)
+            .mapToLong(TaskCutter::roundedSize)
+            .max()
+            .orElse(0);
+    long taskBytes = Math.max(narrowestParquet, weight() / PARQUET_EXPANSION / Math.max(1, count));
+    boolean matters =
+        count > 1 && largest > NARROWEST_PARQUET_PIECE && taskBytes < MANY_FILES * largest;
+    return cut(files, count, count, matters ? step(taskBytes, plainGroupBytes.getAsLong()) : 0);
+  }
+
+  /** The bytes between the places where a Parquet file is worth cutting, or zero for anywhere. */
+  private static long step(long taskBytes, long groupBytes) {
+    long group = TaskCutter.rounded(groupBytes);
+    if (group <= NARROWEST_PARQUET_PIECE) {
+      return 0;
+    } else if (taskBytes <= group) {
+      return group / Math.min(PIECES_OF_A_PLAIN_GROUP, group / taskBytes);
+    }
+    // A cut inside a group costs about as much time as half a group more does.
+    return Math.floorMod(-taskBytes, group) <= group / 2 ? group : 0;
+  }
+
+  private List<Task> cut(List<InputFile> files, long count, long allTasks, long step) {
     List<TaskCutter.Weighed> weighed = files.stream().map(this::weighed).toList();
-    return new TaskCutter(weighed, count, Math.clamp(allTasks, 1, slots), narrowestParquet).cut();
+    return new TaskCutter(weighed, count, Math.clamp(allTasks, 1, slots), narrowestParquet, step)
+        .cut();
   }
 
   private TaskCutter.Weighed weighed(InputFile file) {

@@ -46,6 +46,9 @@ final class TaskCutter {
   /** Half of a task's bytes of Parquet, so that two cuts never move to the same place. */
   private final long reach;
 
+  /** Unless it is zero, Parquet files are cut only at multiples of this. */
+  private final long parquetStep;
+
   private double weightLeft;
   private long tasksLeft;
 
@@ -60,14 +63,16 @@ final class TaskCutter {
   private FileList payload = new FileList(List.of(), Share.ALL, 1);
   private byte[] encoded = payload.encode();
 
-  TaskCutter(List<Weighed> files, long count, int readers, long narrowestParquet) {
+  TaskCutter(
+      List<Weighed> files, long count, int readers, long narrowestParquet, long parquetStep) {
+    this.parquetStep = parquetStep;
     this.files = files;
     this.readers = readers;
     tasksLeft = Math.max(1, count);
     weightLeft = files.stream().mapToDouble(Weighed::weight).sum();
     uncut = new WholeSpans(Math.clamp(UNCUT_IN_A_TABLE / tasksLeft, 1, UNCUT_IN_A_TASK));
     double bytes = weightLeft / (double) tasksLeft / TableFiles.PARQUET_EXPANSION;
-    reach = Math.max((long) bytes, narrowestParquet) / 2;
+    reach = Math.max(Math.max((long) bytes, parquetStep), narrowestParquet) / 2;
   }
 
   /** Returns at least one task, and more than were asked for only if there are too many files. */
@@ -89,13 +94,17 @@ final class TaskCutter {
       long narrowest = Math.max(next.narrowest(), (long) (target / SLIVER_PARTS / weightPerByte));
       // One byte of a size that was rounded up may stand for none.
       narrowest = Math.max(narrowest, size > next.file().size() ? 2 : 1);
-      long least = rest / 2 < narrowest ? rest : narrowest;
+      long step = next.cuts() == Cuts.AT_ROW_GROUPS ? parquetStep : 0;
+      long leastLeft = step > 0 ? step / 2 : narrowest;
+      long least = step > 0 ? step : narrowest;
+      least = rest - least < leastLeft ? rest : least;
       boolean full = room < least / 2 || (double) least * weightPerByte >= target;
       if (!open.isEmpty() && (full || count >= MOST_FILES_IN_A_TASK)) {
         close();
         continue;
       }
-      long taken = Math.max(room, least) > rest - least ? rest : Math.max(room, least);
+      long fitting = step > 0 ? (Math.min(room, rest) + step / 2) / step * step : room;
+      long taken = Math.max(fitting, least) > rest - leastLeft ? rest : Math.max(fitting, least);
       long offset = offsetIn(next.file(), from);
       if (open.isEmpty()) {
         start = offset;
@@ -121,8 +130,12 @@ final class TaskCutter {
    * unlikely to move any cut in the others, whose work a resumed job can then keep.
    */
   static long roundedSize(InputFile file) {
-    long step = Math.max(1, Long.highestOneBit(file.size()) / STEPS_TO_DOUBLE);
-    return (file.size() + step / 2) / step * step;
+    return rounded(file.size());
+  }
+
+  static long rounded(long bytes) {
+    long step = Math.max(1, Long.highestOneBit(bytes) / STEPS_TO_DOUBLE);
+    return (bytes + step / 2) / step * step;
   }
 
   /** The byte that stands for a place within a file's rounded size. */

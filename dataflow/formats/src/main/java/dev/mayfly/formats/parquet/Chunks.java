@@ -122,7 +122,23 @@ final class Chunks {
     for (int i = 0; i < pieces.size(); i++) {
       pieces.get(i).chunk().add(fetched.get(i));
     }
+    for (int group = 0; group < groups.size(); group++) {
+      addUnlikely(groups.get(group), streams.get(group));
+    }
     return streams.stream().map(group -> group.stream().map(Chunks::joined).toList()).toList();
+  }
+
+  /** If one column outruns its guess, others may. So one wait fetches the ends of them all. */
+  private void addUnlikely(List<Pages> group, List<List<InputStream>> streams) {
+    List<Pages> ends = new ArrayList<>();
+    Deferred deferred = new Deferred(() -> open(List.of(ends)).getFirst());
+    for (int leaf = 0; leaf < group.size(); leaf++) {
+      Pages unlikely = group.get(leaf).unlikely();
+      if (unlikely.bytes() > 0) {
+        streams.get(leaf).add(deferred.stream(ends.size()));
+        ends.add(unlikely);
+      }
+    }
   }
 
   /** Cuts a group that is too large for the window into rounds that each take from every column. */
@@ -131,7 +147,7 @@ final class Chunks {
     check(group);
     long bytes = 0;
     for (Pages chunk : group) {
-      bytes += chunk.bytes();
+      bytes += chunk.head().length() + chunk.likely().length();
     }
     long rounds = Math.ceilDiv(bytes * ROUNDS_PER_WINDOW + 1, queue.window());
     List<List<InputStream>> chunks = new ArrayList<>();
@@ -140,7 +156,7 @@ final class Chunks {
       if (pages.head().length() > 0) {
         pieces.add(new Piece(index, 0, pages.head(), chunks.getLast()));
       }
-      Range chunk = pages.body();
+      Range chunk = pages.likely();
       long length = chunk.length();
       long count = Math.clamp(length / SHORTEST_PIECE, 1, rounds);
       for (long i = 0; i < count; i++) {

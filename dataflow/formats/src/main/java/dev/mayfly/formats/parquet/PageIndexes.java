@@ -9,7 +9,10 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
-/** Finds the pages that hold some rows of a group, where the writer has left an index of them. */
+/**
+ * Finds the pages that hold some rows of a group, where the writer has left an index of them.
+ * Otherwise only the headers of the earlier pages lead to them, and their end is guessed.
+ */
 final class PageIndexes {
   private static final int MOST_BYTES = 16 << 20;
 
@@ -23,7 +26,13 @@ final class PageIndexes {
     long start = Long.MAX_VALUE;
     long end = 0;
     for (ColumnReader leaf : leaves) {
-      located.add(leaf.locate(group));
+      Pages whole = leaf.locate(group);
+      long firstPage =
+          group.getColumns().get(leaf.field().chunk()).getMeta_data().getData_page_offset();
+      located.add(
+          to == group.getNum_rows()
+              ? whole
+              : whole.likelyHolding((double) to / (double) group.getNum_rows(), firstPage));
       Range index = index(group, leaf);
       start = index.length() > 0 ? Math.min(start, index.start()) : start;
       end = Math.max(end, index.end());

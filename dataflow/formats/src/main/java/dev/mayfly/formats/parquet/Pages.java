@@ -12,9 +12,20 @@ import org.apache.parquet.format.PageLocation;
  * @param head what comes before the chunk's first page, which is its dictionary, unless that is
  *     part of the body
  * @param rowsBefore how many rows have an entry before the first
+ * @param likelyEnd the offset from which the body is fetched only if the reader gets there
  */
-record Pages(Range head, Range body, long first, long end, long rowsBefore) {
+record Pages(Range head, Range body, long first, long end, long rowsBefore, long likelyEnd) {
   static final int SAVED_BYTES = 5 * Long.BYTES;
+
+  /** The limit that most writers have for a page. */
+  private static final int USUAL_PAGE_BYTES = 1 << 20;
+
+  /** Room for rows that are wider than the later ones, as a part of their bytes. */
+  private static final double UNEVENNESS = 1.0 / 16;
+
+  Pages(Range head, Range body, long first, long end, long rowsBefore) {
+    this(head, body, first, end, rowsBefore, body.end());
+  }
 
   static Pages all(Range chunk, long entries) {
     return new Pages(new Range(chunk.start(), chunk.start()), chunk, 0, entries, 0);
@@ -43,6 +54,24 @@ record Pages(Range head, Range body, long first, long end, long rowsBefore) {
         index.get(firstPage).getFirst_row_index());
   }
 
+  /** Guesses where this part of a whole chunk's rows ends, given the offset of its first row. */
+  Pages likelyHolding(double part, long firstPage) {
+    long start = Math.max(body.start(), firstPage);
+    long length = (long) ((double) (body.end() - start) * part * (1 + UNEVENNESS));
+    long guess = Math.min(body.end(), start + length + USUAL_PAGE_BYTES);
+    return new Pages(head, body, first, end, rowsBefore, guess);
+  }
+
+  /** What is fetched ahead of the body. */
+  Range likely() {
+    return new Range(body.start(), likelyEnd);
+  }
+
+  /** The rest of the body, as bytes alone. */
+  Pages unlikely() {
+    return all(new Range(likelyEnd, body.end()), 0);
+  }
+
   /** The pages from the one at an offset. A first page with rows ends the dictionary. */
   Pages from(long offset, long entry, long rows) {
     boolean endsHead = head.length() == 0 && entry == 0;
@@ -61,8 +90,9 @@ record Pages(Range head, Range body, long first, long end, long rowsBefore) {
     long offset = state.getLong();
     long entry = state.getLong();
     long rows = state.getLong();
+    long likely = Math.max(offset, likelyEnd);
     return offset > body.start() && offset < body.end()
-        ? new Pages(dictionary, new Range(offset, body.end()), entry, end, rows)
+        ? new Pages(dictionary, new Range(offset, body.end()), entry, end, rows, likely)
         : this;
   }
 

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TextUse;
@@ -258,7 +259,10 @@ public final class ParquetReader implements RowReader {
         }
       }
     }
-    return format.filter().mayKeep(stored.getNum_rows(), name -> bounds(name, stored, footer));
+    boolean isIndexed =
+        stored.getColumns().stream().anyMatch(ColumnChunk::isSetOffset_index_offset);
+    var whole = new RowFilter.Group(stored.getNum_rows(), RowPositions.size(stored), isIndexed);
+    return format.filter().mayKeep(whole, name -> bounds(name, stored, footer));
   }
 
   /** Leaves out the pages of a group that an earlier attempt had passed. */

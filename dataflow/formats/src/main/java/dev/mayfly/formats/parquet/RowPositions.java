@@ -63,7 +63,7 @@ final class RowPositions {
     return row;
   }
 
-  private static long size(RowGroup group) {
+  static long size(RowGroup group) {
     long size = 0;
     for (ColumnChunk chunk : group.getColumns()) {
       size += chunk.isSetMeta_data() ? chunk.getMeta_data().getTotal_compressed_size() : 0;

@@ -37,9 +37,11 @@ import java.util.stream.IntStream;
  *
  * @param rowsPerByte zero if no footer could be read
  * @param ranges by name, the least and the greatest value of columns of exact numbers and times
+ * @param plainGroupBytes those of the largest row group that has no index of its pages, or zero
  */
-record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics> ranges) {
-  static final FooterSample NONE = new FooterSample(0, Map.of());
+record FooterSample(
+    double rowsPerByte, Map<String, LongSummaryStatistics> ranges, long plainGroupBytes) {
+  static final FooterSample NONE = new FooterSample(0, Map.of(), 0);
 
   static FooterSample read(Plan.Scan scan, List<InputFile> files, FileSource source)
       throws IOException {
@@ -52,6 +54,7 @@ record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics> range
     Recorder recorder =
         new Recorder(
             Arrays.stream(columns).mapToObj(table::name).toList(),
+            new AtomicLong(),
             new AtomicLong(),
             new HashMap<>());
     TableFormat format =
@@ -74,15 +77,22 @@ record FooterSample(double rowsPerByte, Map<String, LongSummaryStatistics> range
       // The job will report it, if it reads that file and that column.
       return NONE;
     }
-    return new FooterSample((double) recorder.rows().get() / (double) all.end(), recorder.ranges());
+    return new FooterSample(
+        (double) recorder.rows().get() / (double) all.end(),
+        recorder.ranges(),
+        recorder.plainGroupBytes().get());
   }
 
   private record Recorder(
-      List<String> names, AtomicLong rows, Map<String, LongSummaryStatistics> ranges)
+      List<String> names,
+      AtomicLong rows,
+      AtomicLong plainGroupBytes,
+      Map<String, LongSummaryStatistics> ranges)
       implements RowFilter {
     @Override
-    public boolean mayKeep(long count, Function<String, RowFilter.Bounds> columns) {
-      rows.addAndGet(count);
+    public boolean mayKeep(RowFilter.Group group, Function<String, RowFilter.Bounds> columns) {
+      rows.addAndGet(group.rows());
+      plainGroupBytes.accumulateAndGet(group.isIndexed() ? 0 : group.bytes(), Math::max);
       return mayKeep(columns);
     }
 

@@ -317,7 +317,7 @@ public final class Scans implements Sizes.Inputs, Serializable {
         lenient[result].note(scan, number, files(scan).files());
         uses.add(
             new Use(
-                tasks(files(scan), Objects.requireNonNullElse(parts.remove(scan), 1.0)),
+                tasks(scan, Objects.requireNonNullElse(parts.remove(scan), 1.0)),
                 previews.get(result).survey(scan, files(scan).files(), listings.files(scan))));
         TableOptions options = TableOptions.parse(scan.options());
         uses.getLast().isParquet =
@@ -371,13 +371,20 @@ public final class Scans implements Sizes.Inputs, Serializable {
   }
 
   /** One long task for each slot, so that what the tasks pass on does not grow with the input. */
-  private List<TaskGraph.Task> tasks(TableFiles files, double part) {
+  private List<TaskGraph.Task> tasks(Plan.Scan scan, double part) {
+    TableFiles files = files(scan);
     if (bytesPerTask == Tuning.TASK_PER_FILE) {
       return files.taskPerFile();
     }
     return bytesPerTask > 0
         ? files.tasks(bytesPerTask)
-        : files.evenTasks(Math.clamp(Math.round(part * slots), 1, count(files)));
+        : files.evenTasks(
+            Math.clamp(Math.round(part * slots), 1, count(files)), () -> plainGroupBytes(scan));
+  }
+
+  private long plainGroupBytes(Plan.Scan scan) {
+    listings.startFooters(scan);
+    return listings.footers(scan).plainGroupBytes();
   }
 
   private int count(TableFiles files) {
