@@ -2,6 +2,7 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.value.Words;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,35 +84,80 @@ final class ColumnWriter {
     return values.position();
   }
 
+  /** Takes the rows of a column that is not nested. */
   void write(Vector vector, int rows) throws IOException {
-    if (element.getType() == Type.INT64 && vector.nulls() == null) {
-      writeLongs(vector.longs(), rows);
-      return;
-    }
-    for (int row = 0; row < rows; row++) {
-      if (vector.isNull(row)) {
-        addGap(0, 0);
-      } else {
-        addValue(vector, row, 0);
-      }
+    for (int done = 0; done < rows; ) {
+      int most = Math.min(rows, done + PAGE_ENTRIES - pageEntries);
+      done =
+          switch (element.getType()) {
+            case INT32, INT64, DOUBLE -> addEntries(vector, done, putNumbers(vector, done, most));
+            case BYTE_ARRAY -> addEntries(vector, done, putTexts(vector, done, most));
+            default -> addRow(vector, done);
+          };
       endRow();
     }
   }
 
-  /** Those of a column that is not nested. */
-  private void writeLongs(long[] longs, int rows) throws IOException {
-    extremes.add(longs, rows);
-    for (int done = 0; done < rows; ) {
-      int count = Math.min(rows - done, PAGE_ENTRIES - pageEntries);
-      reserve(count * Long.BYTES);
-      values.asLongBuffer().put(longs, done, count);
-      values.position(values.position() + count * Long.BYTES);
-      definitions.add(place.definition(), count);
-      pageValues += count;
-      pageEntries += count;
-      done += count;
-      endRow();
+  private int addRow(Vector vector, int row) {
+    if (vector.isNull(row)) {
+      addGap(0, 0);
+    } else {
+      addValue(vector, row, 0);
     }
+    return row + 1;
+  }
+
+  /** Counts the rows whose values have been put, and returns their end. */
+  private int addEntries(Vector vector, int from, int to) {
+    int nulls = definitions.add(place.definition(), vector.nulls(), from, to);
+    extremes.addNulls(nulls);
+    pageValues += to - from - nulls;
+    pageEntries += to - from;
+    return to;
+  }
+
+  /** Puts the values of all these rows, which a page has room for, and returns their end. */
+  private int putNumbers(Vector vector, int from, int to) {
+    int width = element.getType() == Type.INT32 ? Integer.BYTES : Long.BYTES;
+    reserve((to - from) * width);
+    long[] longs = vector.longs();
+    boolean[] nulls = vector.nulls();
+    byte[] page = Bits.array(values);
+    int at = values.position();
+    for (int row = from; row < to; row++) {
+      Words.put(page, at, width == Long.BYTES ? longs[row] : Math.toIntExact(longs[row]));
+      at += nulls != null && nulls[row] ? 0 : width;
+    }
+    values.position(at);
+    extremes.addNumbers(vector, from, to);
+    return to;
+  }
+
+  /** Puts the texts of these rows until the page is full, and returns the end of those. */
+  private int putTexts(Vector vector, int from, int most) {
+    boolean[] nulls = vector.nulls();
+    int[] offsets = vector.offsets();
+    byte[] text = vector.bytes();
+    int to = from;
+    int length = 0;
+    for (int room = PAGE_BYTES - values.position(); to < most && length < room; to++) {
+      length += offsets[to + 1] - offsets[to] + (nulls != null && nulls[to] ? 0 : Integer.BYTES);
+    }
+    reserve(length + Vector.PADDING);
+    byte[] page = Bits.array(values);
+    int at = values.position();
+    for (int row = from; row < to; row++) {
+      int size = offsets[row + 1] - offsets[row];
+      Words.put(page, at, size);
+      if (size <= Vector.PADDING) {
+        Words.copy(text, offsets[row], page, at + Integer.BYTES, size);
+      } else {
+        System.arraycopy(text, offsets[row], page, at + Integer.BYTES, size);
+      }
+      at += size + (nulls != null && nulls[row] ? 0 : Integer.BYTES);
+    }
+    values.position(at);
+    return to;
   }
 
   private void reserve(int length) {
@@ -132,7 +178,7 @@ final class ColumnWriter {
 
   /** Adds the entry of a null or of an empty list, at or above the leaf. */
   void addGap(int definition, int repetition) {
-    extremes.addNull();
+    extremes.addNulls(1);
     addLevels(definition, repetition);
   }
 

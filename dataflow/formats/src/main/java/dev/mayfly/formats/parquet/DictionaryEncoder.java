@@ -11,8 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class DictionaryEncoder {
   private static final int MOST_BYTES = 1 << 20;
-  private static final int FIRST_SLOTS = 64;
-  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+
+  /** So many values are looked up at a time. */
+  private static final int STRIDE = 64;
+
+  /** No more entries than this fit, since few values have under three bytes. */
+  private static final int INDEX_MASK = (1 << 19) - 1;
+
+  private static final int SPARSE_SLOTS = 1 << 13;
+  private static final int SLOTS_IF_SPARSE = 8;
 
   /** The bytes of each value, or zero if each starts with its length. */
   private final int width;
@@ -20,11 +27,11 @@ final class DictionaryEncoder {
   /** The distinct values in plain encoding, with the end of each after a first zero. */
   private byte[] entries = new byte[Bits.PADDING];
 
-  private int[] ends = new int[FIRST_SLOTS / 2 + 1];
+  private int[] ends = {0};
   private int size;
 
-  /** An entry's index plus one, or zero. At most half are in use. */
-  private int[] slots = new int[FIRST_SLOTS];
+  /** Some bits of an entry's hash and its index plus one, or zero. At most half are in use. */
+  private int[] slots = {};
 
   private boolean givenUp;
 
@@ -48,13 +55,18 @@ final class DictionaryEncoder {
     }
     int before = size;
     int[] indexes = new int[count];
+    int[] starts = new int[STRIDE + 1];
+    long[] hashes = new long[STRIDE];
     int done = 0;
-    for (int at = 0, next; done < count; done++, at = next) {
-      next = at + (width > 0 ? width : Integer.BYTES + (int) Words.at(plain, at));
-      if (ends[size] + next - at > MOST_BYTES) {
-        break;
-      }
-      indexes[done] = indexOf(plain, at, next - at);
+    for (boolean fits = true; fits && done < count; ) {
+      int wanted = Math.min(STRIDE, count - done);
+      reserve(size + wanted);
+      hash(plain, wanted, starts, hashes);
+      touch(hashes, wanted, indexes, done);
+      int found = find(plain, wanted, starts, hashes, indexes, done);
+      fits = found == wanted;
+      done += found;
+      starts[0] = starts[wanted];
     }
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, size - 1));
     if (done < count || ends[size] - ends[before] + count * bits / Byte.SIZE >= length) {
@@ -65,49 +77,97 @@ final class DictionaryEncoder {
     return pack(indexes, bits);
   }
 
-  private int indexOf(byte[] bytes, int from, int length) {
-    int slot = slotOf(bytes, from, length);
-    if (slots[slot] > 0) {
-      return slots[slot] - 1;
+  /** Finds the ends and the hashes of so many values, from the first of the starts. */
+  private void hash(byte[] plain, int count, int[] starts, long[] hashes) {
+    int at = starts[0];
+    for (int value = 0; value < count; value++) {
+      int length = width > 0 ? width : Integer.BYTES + (int) Words.at(plain, at);
+      hashes[value] = hashOf(plain, at, length);
+      at += length;
+      starts[value + 1] = at;
     }
+  }
+
+  /** One multiplication would crowd some steps between numbers into a few long runs of slots. */
+  private long hashOf(byte[] bytes, int from, int length) {
+    return width == Long.BYTES
+        ? Words.scramble(Words.at(bytes, from))
+        : Words.hash(0, bytes, from, length);
+  }
+
+  /** With no branch in it, this loop has many cache misses in flight. Its result is not used. */
+  private void touch(long[] hashes, int count, int[] scratch, int first) {
+    int[] table = slots;
+    for (int value = 0; value < count; value++) {
+      scratch[first + value] = table[(int) (hashes[value] >>> Integer.SIZE) & (table.length - 1)];
+    }
+  }
+
+  /** Writes the values' indexes, and returns how many came before the dictionary was full. */
+  private int find(byte[] plain, int count, int[] starts, long[] hashes, int[] indexes, int first) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    for (int value = 0; value < count; value++) {
+      int from = starts[value];
+      int length = starts[value + 1] - from;
+      if (ends[size] + length > MOST_BYTES) {
+        return value;
+      }
+      int tag = (int) hashes[value] & ~INDEX_MASK;
+      int at = (int) (hashes[value] >>> Integer.SIZE) & mask;
+      int slot = table[at];
+      while (slot != 0 && ((slot & ~INDEX_MASK) != tag || !holds(slot, plain, from, length))) {
+        at = (at + 1) & mask;
+        slot = table[at];
+      }
+      if (slot == 0) {
+        append(plain, from, length);
+        slot = tag | size;
+        table[at] = slot;
+      }
+      indexes[first + value] = (slot & INDEX_MASK) - 1;
+    }
+    return count;
+  }
+
+  private boolean holds(int slot, byte[] bytes, int from, int length) {
+    int index = (slot & INDEX_MASK) - 1;
+    if (width == Long.BYTES) {
+      return Words.at(entries, index * Long.BYTES) == Words.at(bytes, from);
+    }
+    return ends[index + 1] - ends[index] == length
+        && Words.difference(bytes, from, entries, ends[index], length) == 0;
+  }
+
+  private void append(byte[] bytes, int from, int length) {
     int end = ends[size] + length;
     if (entries.length < end + Bits.PADDING) {
       entries = Arrays.copyOf(entries, 2 * end + Bits.PADDING);
     }
     System.arraycopy(bytes, from, entries, ends[size], length);
     ends[++size] = end;
-    slots[slot] = size;
-    if (2 * size == slots.length) {
-      ends = Arrays.copyOf(ends, slots.length + 1);
-      slots = new int[2 * slots.length];
-      for (int index = 0; index < size; index++) {
-        slots[slotOf(entries, ends[index], ends[index + 1] - ends[index])] = index + 1;
-      }
-    }
-    return size - 1;
   }
 
-  /** The slot that holds a value, or else the one that should. */
-  private int slotOf(byte[] bytes, int from, int length) {
-    if (width == Long.BYTES) {
-      return slotOf(Words.at(bytes, from));
+  /** Makes room for this many entries in all. */
+  private void reserve(int count) {
+    if (count >= ends.length) {
+      ends = Arrays.copyOf(ends, 2 * count);
     }
-    int slot = (int) (Words.hash(0, bytes, from, length) >>> 32) & (slots.length - 1);
-    for (int entry; (entry = slots[slot]) > 0; slot = (slot + 1) & (slots.length - 1)) {
-      if (ends[entry] - ends[entry - 1] == length
-          && Words.difference(bytes, from, entries, ends[entry - 1], length) == 0) {
-        break;
+    // Where it costs little memory, fewer slots are used, so that fewer branches are mispredicted.
+    int wanted = Math.max(2 * count, Math.min(SPARSE_SLOTS, SLOTS_IF_SPARSE * size));
+    if (wanted <= slots.length) {
+      return;
+    }
+    slots = new int[Integer.highestOneBit(2 * wanted - 1)];
+    int mask = slots.length - 1;
+    for (int index = 0; index < size; index++) {
+      long hash = hashOf(entries, ends[index], ends[index + 1] - ends[index]);
+      int at = (int) (hash >>> Integer.SIZE) & mask;
+      while (slots[at] != 0) {
+        at = (at + 1) & mask;
       }
+      slots[at] = ((int) hash & ~INDEX_MASK) | (index + 1);
     }
-    return slot;
-  }
-
-  private int slotOf(long value) {
-    int slot = (int) ((value * GOLDEN) >>> Long.numberOfLeadingZeros(slots.length - 1));
-    while (slots[slot] > 0 && Words.at(entries, (slots[slot] - 1) * Long.BYTES) != value) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
   }
 
   /** Their width, and one bit-packed run. */

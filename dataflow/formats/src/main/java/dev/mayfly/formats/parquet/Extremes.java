@@ -36,8 +36,8 @@ final class Extremes {
     this.fixedLength = element.getType_length();
   }
 
-  void addNull() {
-    nulls++;
+  void addNulls(int count) {
+    nulls += count;
   }
 
   /** Takes a value that is not null. */
@@ -61,13 +61,27 @@ final class Extremes {
     any = true;
   }
 
-  /** Takes the first values of a column of whole numbers. */
-  void add(long[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      least = Math.min(least, values[index]);
-      most = Math.max(most, values[index]);
+  /** Takes those of some rows that are not null, in a column of whole numbers or of doubles. */
+  void addNumbers(Vector vector, int from, int to) {
+    boolean[] absent = vector.nulls();
+    if (absent != null || physical == Type.DOUBLE) {
+      for (int row = from; row < to; row++) {
+        if (absent == null || !absent[row]) {
+          add(vector, row);
+        }
+      }
+      return;
     }
-    any |= count > 0;
+    long[] values = vector.longs();
+    long low = least;
+    long high = most;
+    for (int row = from; row < to; row++) {
+      low = Math.min(low, values[row]);
+      high = Math.max(high, values[row]);
+    }
+    least = low;
+    most = high;
+    any |= from < to;
   }
 
   /** Takes all that remain in a heap buffer, each after its length. */

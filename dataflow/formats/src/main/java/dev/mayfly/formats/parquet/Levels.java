@@ -2,6 +2,7 @@ package dev.mayfly.formats.parquet;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the definition or the repetition levels of one page. */
 final class Levels {
@@ -26,15 +27,26 @@ final class Levels {
     }
   }
 
-  /** Adds one so many times. */
-  void add(int level, int count) {
-    if (width > 0) {
-      if (size + count > levels.length) {
-        levels = Arrays.copyOf(levels, Math.max(2 * size, size + count));
-      }
-      Arrays.fill(levels, size, size + count, (byte) level);
-      size += count;
+  /** Adds one for each of some rows, or zero for a null, and returns how many were null. */
+  int add(int level, boolean @Nullable [] nulls, int from, int to) {
+    int count = to - from;
+    if (width == 0) {
+      return 0;
+    } else if (size + count > levels.length) {
+      levels = Arrays.copyOf(levels, Math.max(2 * size, size + count));
     }
+    int found = 0;
+    if (nulls == null) {
+      Arrays.fill(levels, size, size + count, (byte) level);
+    } else {
+      for (int row = from; row < to; row++) {
+        int absent = nulls[row] ? 1 : 0;
+        levels[size + row - from] = (byte) (level & (absent - 1));
+        found += absent;
+      }
+    }
+    size += count;
+    return found;
   }
 
   /** The most that {@link #moveTo} writes. */

@@ -83,6 +83,11 @@ public final class Words {
     return join(hash, first(bytes, at, left), at(bytes, at + 8) & HIGH_MASKS[left]);
   }
 
+  /** The hash of one word. */
+  public static long scramble(long word) {
+    return join(0, word, 0);
+  }
+
   private static long join(long hash, long first, long second) {
     return fold(fold(hash + first, GOLDEN) + second, SCRAMBLE);
   }
