@@ -25,6 +25,14 @@ public final class PartialAggregation implements Sink {
   /** A table with more groups than this takes long enough to pass on for a rehearsal to pay. */
   private static final int REHEARSED_GROUPS = 1 << 18;
 
+  /**
+   * A new worker needs its core for its first seconds, and so do those that started beside it. So
+   * rehearsals wait for this part of the task, or for this many rows.
+   */
+  private static final double PART_BEFORE_REHEARSALS = 0.4;
+
+  private static final long ROWS_BEFORE_REHEARSALS = 10_000_000;
+
   /** Enough for the JVM to compile what they run, and so far apart that the link stays busy. */
   private static final int REHEARSALS = 400;
 
@@ -60,6 +68,7 @@ public final class PartialAggregation implements Sink {
   private GroupTable table;
   private long rows;
   private int batches;
+  private boolean isUnderWay;
   private int mostGroups = Integer.MAX_VALUE;
 
   /** Whether groups are being passed on, and how many have been. */
@@ -109,6 +118,11 @@ public final class PartialAggregation implements Sink {
   }
 
   @Override
+  public void reached(double part) {
+    isUnderWay |= part >= PART_BEFORE_REHEARSALS || rows >= ROWS_BEFORE_REHEARSALS;
+  }
+
+  @Override
   public void keysEnded() {
     if (table.size() >= LEAST_PASSED_GROUPS) {
       draining = true;
@@ -118,7 +132,8 @@ public final class PartialAggregation implements Sink {
 
   /** Now and then shows the next sink some groups, once there are enough to keep it busy. */
   private void rehearse() throws IOException {
-    if (!merges
+    if (isUnderWay
+        && !merges
         && !grouping.grows()
         && table.size() > REHEARSED_GROUPS
         && batches < REHEARSALS * BATCHES_PER_REHEARSAL

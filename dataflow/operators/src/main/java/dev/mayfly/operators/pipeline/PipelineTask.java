@@ -37,7 +37,7 @@ public final class PipelineTask implements ResumableTask {
   /** Null once the worker has been told that it may open the next task's source. */
   private transient @Nullable Setup toOpenAhead;
 
-  private record Running(Source source, List<Operator> chain, Sink sink) {}
+  private record Running(Source source, List<Operator> chain, Sink sink, long from, long to) {}
 
   public PipelineTask(Source.Spec source, List<Operator.Spec> operators, Sink.Spec sink) {
     this.sourceSpec = source;
@@ -89,7 +89,7 @@ public final class PipelineTask implements ResumableTask {
       for (Operator.Spec spec : operatorSpecs) {
         chain.add(Counted.of(spec.open(chain.getLast(), setup), spec, chain.size() + 1, context));
       }
-      running = new Running(source, chain, sinkSpec.open(setup));
+      running = new Running(source, chain, sinkSpec.open(setup), context.position(), context.end());
     } finally {
       if (running == null) {
         source.close();
@@ -132,6 +132,8 @@ public final class PipelineTask implements ResumableTask {
       return !parts.sink().finish();
     }
     if (batch.size() > 0) {
+      double passed = (double) (parts.source().position() - parts.from());
+      parts.sink().reached(passed / (double) (parts.to() - parts.from()));
       parts.sink().add(batch);
     }
     if (parts.source().endedItsKeys()) {

@@ -19,6 +19,9 @@ public interface Sink extends Closeable {
   /** Sees rows like those that it will get much later, and keeps nothing of them. */
   default void rehearse(Batch sample) throws IOException {}
 
+  /** Hears what part of its attempt's range the source has passed. */
+  default void reached(double part) {}
+
   /** Hears that holding the keys so far would probably gain nothing. */
   default void keysEnded() {}
 
