@@ -56,7 +56,7 @@ record Pages(Range head, Range body, long first, long end, long rowsBefore, long
 
   /** Guesses where this part of a whole chunk's rows ends, given the offset of its first row. */
   Pages likelyHolding(double part, long firstPage) {
-    long start = Math.max(body.start(), firstPage);
+    long start = Math.clamp(firstPage, body.start(), body.end());
     long length = (long) ((double) (body.end() - start) * part * (1 + UNEVENNESS));
     long guess = Math.min(body.end(), start + length + USUAL_PAGE_BYTES);
     return new Pages(head, body, first, end, rowsBefore, guess);
