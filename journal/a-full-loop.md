@@ -38,9 +38,9 @@ A commit stood in the loop's one queue up to three times: as a frame, for a free
 | **Let the log's entries, chores and clients pass the fleet's frames** | Chosen. The tick stays behind the frames, so it finds no worker silent that has been heard |
 | Let commits pass heartbeats too | Not built. A connection's frames must stay in order |
 | Fewer heartbeats in a large fleet | Not built. It would spare the tunnel and the network threads too, which use more than the loop, but every remedy for a silent worker would come later |
-| Make the core cheaper | Not built. What looked avoidable came to under a fifth, mostly `Placement.update` after each heartbeat, and the sort in `Merging.makeRoom` |
+| Make the core cheaper | Under a fifth looked avoidable. A busy worker's place is no longer updated after each heartbeat, and no tasks are sorted when none need yield. The model's results are the same, and the core took 8.8, 10.2 and 10.8 CPU-seconds against 9.8, 10.7 and 11.1, in pairs on a busy machine. The tables below are without it |
 
-These are **modelled**, for `wide` with seed 1. Each pair ran side by side on a busy machine, three times. With a leader that takes no time, the job takes 80.3 s.
+These are **modelled**, for `wide` with seed 1. Each pair ran side by side on a busy machine, three times. With a leader that takes no time, the job took 80.3 s at 05e95584.
 
 | | One queue | Two |
 |---|---|---|

@@ -218,11 +218,14 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
       return;
     }
     int leaving = stage.stage.leases().size() - stage.watch.roster.working().size();
+    if (leaving >= lacking) {
+      return;
+    }
     stage.inView.stream()
         .filter(each -> each.working() && each.hasPaidItsWay() && each.headway.speed() > 0)
         .filter(each -> stage.secondsLeft(each) > 2)
         .sorted(Comparator.comparingDouble(stage::secondsLeft))
-        .limit(Math.clamp(lacking - leaving, 0, -stage.spare))
+        .limit(Math.min(lacking - leaving, -stage.spare))
         .forEach(each -> recalls.makeRoom(Stream.of(each), 1));
   }
 }

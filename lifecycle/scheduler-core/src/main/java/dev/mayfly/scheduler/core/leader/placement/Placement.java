@@ -109,7 +109,12 @@ public final class Placement {
 
   /** Brings the executor's place here, and its job's share, in line with what it is doing. */
   public void update(Executor executor) {
-    queue.charge(executor, executor.lapsed() ? null : executor.worksFor());
+    Job job = executor.lapsed() ? null : executor.worksFor();
+    if (job != null && queue.isCharged(executor, job)) {
+      // It is busy as before, as after nearly every heartbeat.
+      return;
+    }
+    queue.charge(executor, job);
     if (executor.lapsed()) {
       lapsed.add(executor);
     } else {

@@ -345,6 +345,11 @@ public final class FairQueue {
     countHeld(queue, executor.workerClass(), 1);
   }
 
+  public boolean isCharged(Executor executor, Job job) {
+    JobQueue queue = charged.get(executor);
+    return queue != null && queue.equals(jobs.get(job));
+  }
+
   private void countHeld(@Nullable JobQueue queue, WorkerClass workerClass, int change) {
     if (queue != null) {
       queue.held += change;
