@@ -108,3 +108,44 @@ These runs had no part in the fitting. The model had 0.6.0's policies, and the f
   it is 0.4 µs, and that the rest was cold code. The first figure would have had the planner use twice the readers for nothing.
 - **A smaller fleet first got a store with fewer requests a second.** The last stages make as many on any fleet, so 100 workers
   took longer than 3,000. Only the store's bytes are now scaled.
+
+## What it lacked on 10,000 workers
+
+[A later fleet](where-the-time-goes/beside-the-last-release.md) took 100.9 s where the model said 80.9. Of those 20 s, 5.2 lay before the submit, which is only an input. The rest had two causes.
+
+| Added | Value | Source | Its own effect on `wide` |
+|---|---|---|---|
+| The leader's events wait in one queue | 0.8 ms for a dial, 0.04 for a heartbeat and 0.1 for any other event or record. A call takes 0.7 ms | **Fitted,** to the 1,000 grants a second of both fleets' starts, and to their waits for the log | 90% have a task after 10.6 s in place of 6.6. The fleets took 11.6 and 11.7 |
+| A host computes for each link that is in use, however slow | 0.06 cores, and 1.4 ns a byte in place of 2.2, which is the same on a full link | Hosts of 45 slow workers were full, and their workers' accounts explain only two thirds of that. The value is **fitted** | 7 s more |
+| A cold scan, and a merge's row | 5 ns a byte in place of 8, and 140 ns in place of 205 | The first is **fitted** to the next night's scan. The second is read | With the queue, the total stayed at 80 to 81 s |
+
+I first charged the hosts' extra cores to every worker, whether or not it received anything. A slow host then had no cores left to pack its last groups, and one seed's scan ended 19 s after its 90%, which no fleet has shown.
+
+Each fleet is compared with the constants of its own code, which were edited for that run. All of these fleets had a part in the fitting, so **this is no forecast.** The model's publish takes about 0.9 s, where [the fleets took 1.5 to 2.1](the-last-steps.md).
+
+| | Seconds, measured | Modelled | Dollars, measured | Modelled | The scan's 90%, measured | Modelled |
+|---|---|---|---|---|---|---|
+| 10,000, with the older workers' 8 and 205 ns | 100.7 | 94.6 | 25.17 | 25.41 | 79.3 | 79.6 |
+| 10,000, with the limited compiler's leader 1.6 times as slow, and 7.9 s before the submit | 100.9 | 104.4 | 25.41 | 25.57 | 78.2 | 79.3 |
+| The next night | 44.5 | 43.7 | 1.83 | 1.80 | 34.3 | 34.2 |
+| The week | 203.2 | 199.5 | 9.85 | 9.76 | 190.7 | 188.2 |
+
+The first two rows are means of three seeds. In the second, the scan's last task ends at 93.7 s against the fleet's 82.9, and the later stages are too quick by as much. So a full leader is modelled only roughly.
+
+The queue and the hosts' cores were also added to commit `16e3b55f`, with 0.25 ms for a dial since that rig had no TLS. 0.6.0's night then takes 63.8 s against 62.2, and its week 215.7 against 215.9.
+**Its 10,000 workers take 140.4 s against 176.5, which is still a miss, by 20%.** Those are medians of 9, 3 and 5 seeds.
+
+### Over many seeds
+
+These are modelled, with 5% faults and 3.2 s before the submit. Workers of 1 GB are on offer, except in `wide` and the last row.
+
+| Scenario | Seeds | Median seconds | p95, and over the median | The worst | The tail: median, p95 | Median dollars |
+|---|---|---|---|---|---|---|
+| `night` | 60 | 43.7 | 45.0; 3% | 46.1 | 6.3, 7.5 | 1.80 |
+| `week` | 24 | 199.5 | 201.5; 1% | 202.0 | 8.3, 9.0 | 9.76 |
+| `wide` | 20 | 87.7 | 89.6; 2% | 91.8 | 11.1, 12.0 | 23.23 |
+| `wide_full --cloud` | 5 | 81.1 | Too few | 81.3 | 10.3 | **10.77** |
+| The same with only 2 GB, as means | 3 | 74.6 | Too few | 74.8 | 7.0 | 19.91 |
+
+So the p95 is within the goal of 15%, and the week on 10,000 full links within $13 if workers of 1 GB are on offer. It then misses 72 s by 9. Its 250,000 reads stay within S3's rate, which the model enforces.
+The model has only the faults that it was given, and real nights have shown accidents that none of its seeds had.
