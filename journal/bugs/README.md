@@ -132,7 +132,7 @@ The groups are model-labelled from the titles, and a bug with two causes is unde
 | Cause | Bugs |
 |---|---|
 | [A retry guessed what its sender meant](#a-retry-guessed-what-its-sender-meant) | 77 |
-| [A disk, a log or a bucket went back in time](#a-disk-a-log-or-a-bucket-went-back-in-time) | 72 |
+| [A disk, a log or a bucket went back in time](#a-disk-a-log-or-a-bucket-went-back-in-time) | 73 |
 | [SQL was given another meaning, or a value was changed](#sql-was-given-another-meaning-or-a-value-was-changed) | 59 |
 | [A client, the page or dbt lost or changed something](#a-client-the-page-or-dbt-lost-or-changed-something) | 54 |
 | [Something had no bound](#something-had-no-bound) | 51 |
@@ -313,6 +313,7 @@ Something that was learnt from one copy was acted on in another, or a rebuild ga
 | [A repeat was refused if an old disk answered the read of its key's mark](old-disk-makes-a-keys-mark-look-damaged.md) | `RestoresTest` |
 | [After a restore, the replay of a second night that reads the clock was refused](replay-of-a-second-night-is-refused.md) | `CatalogTest` |
 | [A restore took the rights on a dropped table away if another had been made under its name](restore-judges-a-dropped-table-by-its-namesake.md) | `RestoresTest` |
+| [A log that lacked one confirmation took the bucket for the older one](tidied-marker-makes-an-old-log-look-newer.md) | `VouchingTest` |
 
 ### SQL was given another meaning, or a value was changed
 

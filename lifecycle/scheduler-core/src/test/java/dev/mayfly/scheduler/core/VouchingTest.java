@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VouchingTest {
   private final Rig rig = new Rig(4);
@@ -341,5 +342,27 @@ class VouchingTest {
       assertThat(ask(Kind.MARK)).isInstanceOf(Effect.Vouched.class);
     }
     assertThat(rig.markers).hasSizeLessThan(20);
+  }
+
+  /** An older bucket would have its last commit taken for a stray write, and given up unasked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatLacksOnlyTheLastConfirmationNeverTakesTheBucketForAnOldOne(boolean isRaised) {
+    if (!isRaised) {
+      rig.beginBeforeTheRaise();
+    }
+    List<byte[]> whileWriting = new ArrayList<>();
+    rig.storageFails = work -> work instanceof Effect.Put && !whileWriting.add(rig.core.snapshot());
+    int marks = 40;
+    for (int mark = 0; mark < marks; mark++) {
+      ask(Kind.MARK);
+      byte[] current = rig.core.snapshot();
+
+      rig.restartFrom(whileWriting.getLast());
+
+      assertThat(ask(Kind.LOOK)).as("after marker %d", mark).isInstanceOf(Effect.Vouched.class);
+      rig.restartFrom(current);
+    }
+    assertThat(rig.markers).as("old ones are still deleted").hasSizeBetween(2, marks / 2);
   }
 }

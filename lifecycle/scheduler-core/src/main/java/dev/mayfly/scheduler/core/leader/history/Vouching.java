@@ -347,12 +347,13 @@ public final class Vouching {
       endMarking(false, served);
       return;
     }
+    long earlierFloor = markers.floor();
     logConfirmation(
         marker,
         once,
         evidence.storedAtMs(),
         () -> {
-          tidy(evidence, rounds.neededAfter(draft, evidence));
+          tidy(evidence, earlierFloor, rounds.neededAfter(draft, evidence));
           endMarking(marker.equals(markers.confirmed()), served);
         });
     rounds.serve(draft);
@@ -382,9 +383,13 @@ public final class Vouching {
         confirmed ? served.stream().<Runnable>map(waiter -> waiter::applied).toList() : List.of());
   }
 
-  private void tidy(MarkerListing evidence, Predicate<MarkerKey> needed) {
+  /**
+   * The marker that was confirmed before the newest stays. A log that has gone back to between the
+   * two would otherwise take the bucket for the older one.
+   */
+  private void tidy(MarkerListing evidence, long earlierFloor, Predicate<MarkerKey> needed) {
     Predicate<MarkerKey> isStale =
-        marker -> marker.sequence() < markers.floor() && !needed.test(marker);
+        marker -> marker.sequence() < earlierFloor && !needed.test(marker);
     List<String> stale =
         evidence.keys().stream()
             .filter(key -> MarkerKey.parseEither(key).filter(isStale).isPresent())
