@@ -7,6 +7,6 @@
 **Cause.** A marker follows each cancel, and it had not landed. So the bucket and the old log were exactly those of a cluster that had been stopped before the cancel.
 
 **Still open.** The cancel could wait for its marker, but then no job could be cancelled while storage is away, which is when people want to. Only a success and a delete wait for one.
-The simulator's oracle had promised more. It now lets such a job go on, but only if the loss was never noticed.
+The simulator's oracle had promised more. It now lets such a job go on, but only if it finds no marker in the bucket that the old log lacks.
 
 **Test.** None.

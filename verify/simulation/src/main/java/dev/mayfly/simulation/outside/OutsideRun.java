@@ -10,6 +10,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
@@ -58,8 +59,8 @@ public final class OutsideRun {
   private final Set<String> beyondKnowing = new HashSet<>();
 
   /**
-   * The jobs that had ended with no success when the log went back, until that loss is noticed. It
-   * can't be if the bucket has had no marker since, and those jobs then go on.
+   * The jobs that had ended with no success when the log went back, if the bucket had no marker
+   * that could show that. They go on, unless a late one shows it after all.
    */
   private final Set<String> mayRunAgain = new HashSet<>();
 
@@ -200,15 +201,19 @@ public final class OutsideRun {
       // A job that has failed since may run again in the new history.
       told.values().removeIf(job -> job.state() != JobState.SUCCEEDED);
     }
-    if (kind == 0) {
+    restores++;
+    List<MarkerKey> markers =
+        leader.bucket().list(MarkerKey.PREFIX).stream()
+            .map(key -> MarkerKey.parseEither(key).orElseThrow())
+            .toList();
+    leader.restart(
+        kind == 1 ? leader.core().snapshot() : backup.log(),
+        kind == 0 ? leader.bucket() : backup.bucket().copy());
+    if (kind == 0 && markers.stream().noneMatch(leader.core().state().markers()::isUnknown)) {
       told.values().stream()
           .filter(job -> job.state() != JobState.SUCCEEDED)
           .forEach(job -> mayRunAgain.add(job.id()));
     }
-    restores++;
-    leader.restart(
-        kind == 1 ? leader.core().snapshot() : backup.log(),
-        kind == 0 ? leader.bucket() : backup.bucket().copy());
   }
 
   /** The administrator accepts losses, and decides truthfully what the cluster can't. */

@@ -296,6 +296,8 @@ class AttachedFaultsTest {
     assertThatThrownBy(() -> lake.load(table, 1)).hasMessageContaining("403");
     assertThat(posted).containsExactly(Kind.PROBE);
     lake.assertRows(table, "0");
+    assertThat(lake.mayflysFiles(table)).as("left for the removal of orphans").isNotEmpty();
+    assertThat(lake.other.filesOf(table)).noneMatch(file -> file.location().contains("/mayfly-"));
   }
 
   @Test
