@@ -28,7 +28,7 @@ Its machine gives a third of its four cores to the tunnel that carries its packe
 
 ## A model whose leader takes time
 
-[A patch](a-full-loop.patch) to the fleet model queues the leader's steps as the server does, and charges each its measured processor time, multiplied by `-Dslow=N`. `-Dlanes=true` gives it two queues. It is not part of the model, since a seed then no longer gives the same run.
+[A patch](a-full-loop.patch) to the fleet model of 05e95584 queues the leader's steps as the server does, and charges each its measured processor time, multiplied by `-Dslow=N`. `-Dlanes=true` gives it two queues. It is not part of the model, since a seed then no longer gives the same run. The model has since gained one queue with fixed costs, and so lacks the gain below.
 I chose the factor that made it look like the fleet, so it shows that an overloaded loop is enough, and does not prove that nothing else was wrong.
 
 A commit stood in the loop's one queue up to three times: as a frame, for a free place among the entries in flight, and as an entry. Only the first of those waits does any good, since heartbeats are merged there.
@@ -54,6 +54,8 @@ These are **modelled**, for `wide` with seed 1. Each pair ran side by side on a 
 | Healthy leases that were ended | 3, 0, 31 | 4, 30, 23 |
 
 The patch has its own copy of the two queues, so these figures are not of the server's code. A question now waits for at most one batch of 512 frames, which `DriverTest` shows. The loop is as full as it was.
+
+The real server neither gained nor lost clearly where the door keeps the queue short. In `bench scheduler --parts crowd --workers 6000`, on a busy machine, all had a task after 8.0, 5.5, 6.2 and 6.0 s at a07406ac, and 9.1, 5.6, 4.8 and 5.6 s at 3b5401be.
 
 ## The leader's work for a new worker
 
