@@ -35,6 +35,8 @@ The testers are models.
 | [with-the-redesigns-whole](where-the-time-goes/with-the-redesigns-whole.md) | The week, the next night and 10,000 workers again, and what stands in the way of their goals |
 | [beside-the-last-release](where-the-time-goes/beside-the-last-release.md) | The main job and 0.6.0 on the same fleet, and a large exchange |
 | [checking-catalogs-and-slow-machines](checking-catalogs-and-slow-machines.md) | What testers found in attached catalogs, upkeep and scratch buckets, the tests that changed, and their leads |
+| [five-hundred-machines-with-tls](five-hundred-machines-with-tls.md) | The storm and a failover on 500 machines, where both benchmarks failed in their harness |
+| [the-seventh-release](where-the-time-goes/the-seventh-release.md) | 0.7.0 at full size, with losses at the peak |
 
 ## The log and the schedulers
 
@@ -57,6 +59,7 @@ The testers are models.
 | [one-clock-for-a-job](one-clock-for-a-job.md) | Followers keep the leader's time |
 | [a-slow-leader](a-slow-leader.md) | Every member times the steps of a commit, and a slow leader hands over |
 | [a-cold-leader](a-cold-leader.md) | The compiler, the door and heartbeats under a crowd of 10,000; backups for mass deaths |
+| [a-full-loop](a-full-loop.md) | Why a leader of 10,000 fell behind as the scan ended, and two queues for its loop |
 
 ## Leases and failures
 
@@ -184,7 +187,7 @@ The testers are models.
 | [a-task-for-every-slot](a-task-for-every-slot.md) | A scan starts with as many tasks as repay their requests, and a level is planned with its readers |
 | [finding-the-stores-rate](finding-the-stores-rate.md) | Scans widen until the store throttles them |
 | [listing-millions-of-files](listing-millions-of-files.md) | Workers list a large table for the client, which holds only digests |
-| [before-the-submit](before-the-submit.md) | Half of the launch is a cold process, and large folders are listed side by side |
+| [before-the-submit](before-the-submit.md) | A cold process, listing large folders, late requests, and why workers start only at the reservation |
 | [wide-logs](wide-logs.md) | Text keys are numbered by themselves, and stored once in an exchange |
 | [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
 | [nested-values](nested-values.md) | Nested values as JSON text |
@@ -221,6 +224,7 @@ The testers are models.
 | [a-round-of-commits](a-round-of-commits.md) | A marker holds the sealed commits, and their copies follow the success |
 | [small-data-in-the-log](small-data-in-the-log.md) | Small segments and results travel in their checkpoints' records |
 | [a-warm-committer](a-warm-committer.md) | A worker loads the library and reads the metadata before the commit needs them |
+| [the-last-steps](the-last-steps.md) | Why a wide job's check took 1.9 s, lists and plans in the log, and the settings of merges that gained nothing |
 | [a-file-is-one-transaction](a-file-is-one-transaction.md) | One job in phases, the net commit, and one guard. It supersedes what a keyed file may read, and most of keeping newer work |
 | [gateways-drive-statements](gateways-drive-statements.md) | The typed statement, handing over a first try, the launch's time, and seven wrong answers |
 | [changing-a-few-rows](changing-a-few-rows.md) | Positions as bitmaps, one delete file for each data file, and a rewrite with no exchange |
@@ -323,3 +327,4 @@ The testers are models.
 | [finding-a-free-port](finding-a-free-port.md) | A test holds its port with a socket that does not listen |
 | [input-at-full-size](input-at-full-size.md) | Each host serves a pool of rows whose keys it varies |
 | [comparing-with-peers](comparing-with-peers.md) | Peers read the same files, and their answers are checked |
+| [a-shorter-manual](a-shorter-manual.md) | What was cut from the manual, and what had to go back |
