@@ -1,6 +1,6 @@
 # A cancel is undone if the log goes back to just before it
 
-**Found by** the simulator, at one seed with another catalog in several thousand.
+**Found by** the simulator, at two of 10,000 seeds with another catalog.
 
 **How it showed.** A job was cancelled while storage was slow. Three seconds later every scheduler's disk was replaced by a backup. The cluster noticed no loss, and the job went on and committed.
 

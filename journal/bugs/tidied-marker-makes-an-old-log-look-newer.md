@@ -1,6 +1,6 @@
 # A log that lacked one confirmation took the bucket for the older one
 
-**Found by** the simulator, at one seed with tables in tens of thousands, on a cluster at level 6. It was not tried on real processes.
+**Found by** the simulator, at one of 50,000 seeds with tables, on a cluster at level 6. It was not tried on real processes.
 
 **How it showed.** The log went back to between the writing of the last marker and its confirmation. The cluster said that the *bucket* was older, and `accept-loss` gave up the last commit without asking and without naming it.
 
