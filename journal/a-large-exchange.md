@@ -92,4 +92,4 @@ That moved the failure to the commit's task, in which Iceberg's library holds ab
 
 - One task still holds every note of an exchange. Larger segments make that 5 MB for each TB, where it was 12.
 - A reader could fetch its range whole and sort one bucket at a time, as mergers of totals do, and so never spill.
-- A Parquet row group that is shared among tasks is fetched by each. With few files for many workers, a scan then reads several times its input.
+- A Parquet row group that is shared among tasks is fetched by each. With few files for many workers, a scan then reads several times its input. That has since been [partly mended](sharing-a-row-group.md).
