@@ -281,15 +281,15 @@ public final class Restores {
   }
 
   /**
-   * Whether the log has dropped the disk's table, and has met a revocation on it that was given up.
-   * That still counts, and the log's grant is on a later table of the name.
+   * Whether the log has dropped the disk's table, and has met a revocation on its name that was
+   * given up. That still counts even if it took nothing, and the log's grant is on a later table.
    */
   private boolean wasRevokedInAnotherHistory(String table, List<Write> inLog) {
     Predicate<Write> isLater = write -> write.table().equals(table) && !stored.contains(write);
     return inLog.stream().filter(isLater).anyMatch(write -> write.action() == Action.DROP)
         && logged.stream()
             .filter(isLater)
-            .anyMatch(write -> write.revokes() && !inLog.contains(write));
+            .anyMatch(write -> write.action() == Action.REVOKE && !inLog.contains(write));
   }
 
   /**
