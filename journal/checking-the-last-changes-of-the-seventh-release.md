@@ -23,7 +23,7 @@ Each run used the build of its moment, and some used a change before it had land
 | A rival's equality delete, position delete, compaction or expiry between Mayfly's plan and its commit | 71 held races |
 | OAuth with tokens of 4 s that were also revoked at random, and signed requests that botocore checked | Those races, and 447 signatures. A catalog that echoed each secret got none into an error. Among files only `secrets.properties` had one, and only gateways and their planners had the signing key in their environment |
 | Upkeep of a role's table | It ran, stopped when its user left the role, went on under another member, and followed a rename |
-| Five schedulers, of which the leader and another were killed, paused or emptied, while a quarter of the attempts had faults | 5 transactions over 8 million rows, with 14 such double faults, against DuckDB |
+| Five schedulers, of which the leader and another were killed, paused or emptied, while a quarter of the attempts had faults | 8 transactions over 8 million rows, with 23 such double faults, against DuckDB |
 | Early merges, as `status --times` counted them | 10 in two transactions, of which 8 were dropped |
 | Twins, likewise | 9 in six jobs that wrote tables |
 | A file that is lost late in a stage of 32 tasks, which for an output is after the leader's early look | 10 jobs, 4 with the leader killed too. Each wrote the file again |
@@ -61,8 +61,8 @@ So it has only read the leader's second queue under a crowd, the sweep of a shut
 
 ## Leads
 
-These were not shown.
+Their causes were not looked into.
 
-- Before row groups were cut less often, a Parquet scan failed twice for lack of time with lives of 20 s, links of 60 Mbit/s and a row group of about 150 MB with no index. A task that starts late in such a group must fetch all that lies before it. The known issue speaks only of a dictionary and a page.
+- A scan of Parquet with a row group of about 150 MB and no index fails for lack of time if workers live 20 s on links of 60 Mbit/s, and so does 0.6.0's. With lives of 45 s it passed. The error says that restoring took 17 s, though the state was empty. The known issue speaks only of a dictionary and a page, so a first step may wait for more bytes than it needs.
 - A catalog that takes the probe but denies every snapshot holds its job as publishing until it relents.
 - `SET AUTHORIZATION` takes a name that no user has, at least for an attached table.
