@@ -51,7 +51,8 @@ Each run used the build of its moment, and some used a change before it had land
 | `AttachedFaultsTest.aDenialIsFoundBeforeTheSeal` | It had stopped saying what becomes of the files, and now says that they stay |
 | `PublishingTest`, a long list | As strict. Its old case has a test of its own |
 | `AttachmentsTest` and `RefusedPathsTest` expect another message and another result | As strict |
-| The oracle lets a grant go that was revoked in another history | Looser in that one case, which another test demands |
+| The oracle lets a grant go that was revoked in another history, even by a revocation that took nothing | Looser in that one case, where the cluster gives the grant up on purpose. It excuses no right that comes back |
+| `chaos merges` declares 100 reads a second | As strict in what it checks. It no longer shows that merges happen at the default rate |
 | The oracle lets a cancelled job commit after the log has gone back | It first took the cluster's word that the loss could not be noticed, and now looks at the markers itself. The promise's new end is in the known issues |
 
 ## Not tried
