@@ -155,11 +155,15 @@ final class Scenario {
     expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
   }
 
-  /** Short lives bring frequent checkpoints, and a narrow link divides a merge into parts. */
+  /**
+   * Short lives bring frequent checkpoints, and a narrow link divides a merge into parts. On that
+   * link a merge of small segments repays only if the requests that it saves are scarce.
+   */
   private void merges() {
     faultyWorkers(Duration.ofSeconds(6));
     spec.faults("5%")
         .schedulerOption("link-mbit", "40")
+        .schedulerOption("store-reads", "100")
         .schedulerOption("stuck-after", "8s")
         .schedulerOption("snapshot-entries", "100");
     longestTask = Duration.ofSeconds(24);

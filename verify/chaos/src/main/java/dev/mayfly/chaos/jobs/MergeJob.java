@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ShuffleJob} whose segments are merged early. An id that counts through both a merge and
- * its input comes out twice. The leader merges when a grant can list no more segments, and goes on
- * if merges shrink them, so each segment has a long note and some padding.
+ * its input comes out twice. A batch is full once a grant can list no more segments, and merges go
+ * on if they shrink them, so each segment has a long note and some padding.
  */
 public final class MergeJob {
   /** The extension of the segments that its merges write. */
