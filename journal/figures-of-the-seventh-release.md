@@ -16,6 +16,17 @@ and nobody had timed the ordinary things. So 0.6.0 (`abe9fb55`) and the new code
 
 Seed 1 cuts a worker off, and the others duplicate one. The time before the submit has not improved with these 16 files.
 
+With TLS, `78f94127` took 33.7, 31.0 and 30.6 s on the same seeds, of which 1.6, 2.1 and 2.0 s came before the submit. Its product code is that of `a19f787b`.
+
+## The 3 GB join
+
+`bench join` with seeds 1 to 3 and no TLS, in turn with the baseline. Every answer was exact.
+
+| Seconds | `fca5422` | `78f94127` |
+|---|---|---|
+| On warm workers, the median of three | 1.60, 1.21, 1.23 | 1.04, 1.02, 1.09 |
+| From no workers | 3.65, 2.71, 2.89 | 2.85, 2.95, 2.91 |
+
 ## Small statements
 
 ```sh
@@ -40,6 +51,9 @@ That is through a gateway at S3's latency, and checks every answer. The loads ra
 
 A crowd in a cluster's first seconds is served no faster than before, and its median is 23% worse. The new processes then use about 25 of the 32 cores, where the old ones used 17 and waited for the store.
 That the difference is compiling is a guess. [A later load of the same kind](small-data-in-the-log.md#measured) ran at over twice the rate of 0.6.0.
+
+`78f94127` ran `query:60 query:200 query:200 spread:50 spread:100` by itself. Its first crowd of 200 got 49, 50 and 48 queries a second, and its second 126, 122 and 120, with a p95 of 2.3, 3.1 and 2.4 s
+and 185 to 196 ms of CPU each. `INSERT`s into 100 tables ran at 38, 36 and 29 a second, against a goal of 100.
 
 ## Each feature through each interface
 
@@ -136,7 +150,7 @@ Of 72 times, 35 fell by over 10% and 11 rose by over 10%, comparing medians. The
 `file` is a keyed file of a `DELETE`, an `INSERT` and an `UPDATE`, which is now one transaction. The script gives `--cluster` before the subcommand, so neither version of the command has its head start.
 
 That machine had no browser, so all six runs ended before the page and before the digest of their answers. The JDBC part checks its own counts. Three more pairs ran at `66fcda57`, with a million rows on four cores of a machine at a load of 44 to 245.
-The five runs that ended gave the same digest, and one of 0.6.0 failed in the page's part. Even `--version` varied from 0.35 to 0.88 s there, so these times of the page show only that it has no gross fault.
+The five runs that ended gave the same digest, and in one of 0.6.0 the browser's driver found its port taken. Even `--version` varied from 0.35 to 0.88 s there, so these times of the page show only that it has no gross fault.
 
 | Milliseconds until the page shows it | 0.6.0 | `66fcda57` |
 |---|---|---|
