@@ -37,6 +37,11 @@ The testers are models.
 | [checking-catalogs-and-slow-machines](checking-catalogs-and-slow-machines.md) | What testers found in attached catalogs, upkeep and scratch buckets, the tests that changed, and their leads |
 | [five-hundred-machines-with-tls](five-hundred-machines-with-tls.md) | The storm and a failover on 500 machines, where both benchmarks failed in their harness |
 | [the-seventh-release](where-the-time-goes/the-seventh-release.md) | 0.7.0 at full size, with losses at the peak |
+| [figures-of-the-seventh-release](figures-of-the-seventh-release.md) | 0.7.0 beside 0.6.0: the main job, small statements, and each feature through each interface |
+| [the-manuals-earlier-figures](the-manuals-earlier-figures.md) | Bursts, many files and shapes of query, as 0.5.0 ran them |
+| [checking-the-last-changes-of-the-seventh-release](checking-the-last-changes-of-the-seventh-release.md) | Equality deletes, signed requests, twins, five schedulers and the page on real processes |
+| [checking-the-promises-of-the-seventh-release](checking-the-promises-of-the-seventh-release.md) | The chaos scenarios, the checkers and the old scripts on the last code |
+| [what-the-seeds-found](what-the-seeds-found.md) | 100,000 seeds of the simulator, and two that fail on 0.6.0 |
 
 ## The log and the schedulers
 
@@ -151,6 +156,8 @@ The testers are models.
 | [hot-buckets](hot-buckets.md) | Only the hot buckets of a join, a window or a grouping are moved again |
 | [exchanging-less](exchanging-less.md) | Compressed text, work that stays in the cache, and scans of the keys alone, with the heavy forms' figures |
 | [a-large-exchange](a-large-exchange.md) | Scratch buckets, large segments, and a table of 40 TB |
+| [sharing-a-row-group](sharing-a-row-group.md) | Where a plan cuts Parquet row groups that have no index of pages, and what a piece fetches |
+| [the-heavy-forms-cycles](the-heavy-forms-cycles.md) | The heavy forms' profiles and times, and why twice the limit is still missed |
 
 ## SQL and operators
 
@@ -328,3 +335,4 @@ The testers are models.
 | [input-at-full-size](input-at-full-size.md) | Each host serves a pool of rows whose keys it varies |
 | [comparing-with-peers](comparing-with-peers.md) | Peers read the same files, and their answers are checked |
 | [a-shorter-manual](a-shorter-manual.md) | What was cut from the manual, and what had to go back |
+| [splitting-the-state-and-the-planner](splitting-the-state-and-the-planner.md) | Packages by feature, and the three cycles of files that stay |

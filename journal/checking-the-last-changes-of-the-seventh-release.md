@@ -57,7 +57,7 @@ Each run used the build of its moment, and some used a change before it had land
 
 ## Not tried
 
-It did not try TLS, MinIO, scratch buckets, Flink or any real writer of equality deletes, a real OAuth server or AWS, or more than ten workers.
+With TLS and two scratch buckets it ran only 2 transactions under 6 double faults, which held. It did not try MinIO, Flink or any real writer of equality deletes, a real OAuth server or AWS, or more than ten workers.
 So it has only read the leader's second queue under a crowd, the sweep of a shut scratch bucket, and plans near 1 MiB in the log. Nor did it run a retry after midnight, or the marker that level 6 now keeps.
 
 ## Leads

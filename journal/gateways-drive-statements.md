@@ -90,5 +90,5 @@ for a nightly statement, and could gain the 0.4 s from the request's arrival to 
 ## What is left
 
 `Tries` makes every next try, and the leader's `StatementLine` decides it. `StatementFlow` still has its own handling of Trino's cursors, and of copies of a first request that race.
-`clients/statements` has no cycle, but it has grown from 8,292 lines in 0.6.0 to about 9,200. This work added about 400, and loads, delete files and `EXPLAIN` about 700. The recipe is still a map of strings,
+I took `clients/statements` to have no cycle, but [it has two](splitting-the-state-and-the-planner.md). It has grown from 8,292 lines in 0.6.0 to about 9,200. This work added about 400, and loads, delete files and `EXPLAIN` about 700. The recipe is still a map of strings,
 since a cluster at level 6 must be able to read it. Neither the simulator nor Spin has the offer of a try, which adds no record.
