@@ -1,7 +1,7 @@
 # Checking the promises of 0.7.0
 
 The tester is a model that wrote none of the code. It had four cores for faults, and idle time for the scripts, on a machine whose load was 45 to 190.
-The runs on this page came before the last fixes. None gave a wrong row or lost anything that had been confirmed. One fault test turned out to [test nothing](#chaos-merges-planned-no-merge).
+The runs came before [and after](#after-the-last-fixes) the last fixes. None gave a wrong row or lost anything that had been confirmed. One fault test turned out to [test nothing](#chaos-merges-planned-no-merge).
 
 ## What is promised, and what checked it
 
@@ -36,7 +36,7 @@ Other clients load files, insert, add and remove users, and compare six heavy fo
 | `bench storm`, in its five default scenarios | cab11451 | 60 workers | Passed |
 | Parquet with large row groups and uneven pages, read in pieces and written again, with no faults | 0cf9a97b | 7 queries of 1.5 million rows | The same rows as DuckDB's |
 
-Ten of the thirteen chaos scenarios passed at a07406ac, with seeds 7101 to 7113. The three others ran beside two or three scripts, or just after them, on the same four cores.
+Ten of the thirteen chaos scenarios passed at a07406ac, with seeds 7101 to 7113. The three others ran on four cores that scripts or builds also used.
 
 | Scenario | What failed | Why |
 |---|---|---|
@@ -51,6 +51,13 @@ CI runs only `zombies`, so nothing had shown it.
 
 The scenario's job relied on the old rule that the leader merges once a grant can list no more segments. The forecast now merges only where that repays. On the scenario's link of 40 Mbit/s, merging
 twenty small segments costs more than the requests that it saves. My second wrong guess was that its twelve jobs left each other no slots. With `--store-reads 100` as the only change, merges began within half a minute.
+The scenario now has that setting, and a second model read the change and found it as strict. **It is still not reliable.** One of its twelve races, a merge that ends its stage, is rare, since the leader mostly drops the merges that are open by then.
+
+| `--store-reads` | Seed | Merges that finished | That ended their stage | Result |
+|---|---|---|---|---|
+| 100 | 7103 | Over 100 | At least 1 | Passed |
+| 100 | 7601 | 184 | 0 | Failed for want of that race. Every promise was kept |
+| 30 | 7601 | 174 | 0 | The same |
 
 ## The earlier testers' cases and scripts
 
@@ -67,18 +74,32 @@ All 91 cases of files and queries passed at a07406ac. Of 281 scripts of old bugs
 | `five-minio-nodes-hide-files-from-a-query`, `five-minio-nodes-raise-a-false-loss`, `manifest-version-stops-every-scheduler` | The step that sets the bug up is refused: a `put` with two of five nodes down, or one of a file that is named like a manifest | |
 | `k40-fixed-path-files-reach-the-next-job` | A known issue: a file outside `/tmp` stays on the host | |
 | `date-diff-of-stored-instants-differs` | Trino is wrong there, as [before](checking-the-last-fixes-of-the-sixth-release.md) | |
-| `minio-replace-keeps-deleted-files` | It was too slow for the busy machine | Each answer that it got to was right |
+| `minio-replace-keeps-deleted-files` | It had not ended after 15 minutes on the busy machine | No verdict |
 | Six of dbt | `dbt-trino` could not be installed | Not run |
 | Three of releases before 0.5.0, and one of an unpacked release | Those were not built | Not run |
 
 No script failed for the other replaced rule, that a keyed file is one transaction. Those about files that stop halfway look only at the rows in the end, which are the same. `KeyedFilesTest` has their scenarios under the new rule.
 
 The scripts of slow cases ran at 0cf9a97b for their answers alone, most with a quarter to an eighth of their rows or workers. Twelve ran to their end, and each answer was right.
-`large-shuffle` no longer compiles against the benchmark's simulated worker, and it also edits `users`.
+`commit-rate` passed its time limit before its last check. `leader-ceiling` acknowledged each task once with 2,000 simulated workers. `large-shuffle` no longer compiles against the benchmark's simulated worker, and it also edits `users`.
+
+## After the last fixes
+
+The product's code was that of 1d83917b, and most runs had seven or eight cores.
+
+| Run | Size | Result |
+|---|---|---|
+| The thirteen chaos scenarios, with seeds from 7601 to 7624 | | Twelve passed, `failover` and `slow` among them. `merges` kept every promise and lacked one race, as above |
+| The table checker, seed 7702, with five schedulers and `--max-history 150` | 500 writes, 148 reads, 15 faults | Held. It caught 33 of 33 |
+| The table checker, seed 7703, with `--copies` | 237 loads, 95 reads, 11 faults and a restore | Held. It caught 6 of 6 |
+| The ledger, seed 7705, with two scratch buckets | 67 sends of files, 88 reads, 43 loads, 106 heavy queries, 130 jobs of upkeep, 8 faults | Held. It caught 8 of 8. Two more jobs of upkeep failed, and their causes were not recorded |
+| `bench long`, with 45 s of work and lives of 18 s | Four runs, one under faults | Passed |
+
+The scripts, the checker of outputs and the storm were not repeated.
 
 ## Not checked
 
 - Power cuts, separate machines, and more than 60 real workers.
 - A change of the bucket while a gateway plans. The scripts for that reach only the command's planner.
-- Attached catalogs, scratch buckets and dbt.
-- The ledger can empty a scheduler's disk, but these two seeds never drew that fault.
+- Attached catalogs, dbt, and faults of a scratch bucket.
+- The ledger can empty a scheduler's disk, but its three seeds never drew that fault.
