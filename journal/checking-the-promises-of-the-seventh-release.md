@@ -51,13 +51,15 @@ CI runs only `zombies`, so nothing had shown it.
 
 The scenario's job relied on the old rule that the leader merges once a grant can list no more segments. The forecast now merges only where that repays. On the scenario's link of 40 Mbit/s, merging
 twenty small segments costs more than the requests that it saves. My second wrong guess was that its twelve jobs left each other no slots. With `--store-reads 100` as the only change, merges began within half a minute.
-The scenario now has that setting, and a second model read the change and found it as strict. **It is still not reliable.** One of its twelve races, a merge that ends its stage, is rare, since the leader mostly drops the merges that are open by then.
+A second model read that change and found it as strict, though the scenario no longer shows merges at the default rate. But one of its twelve races, a merge that ends its stage, stayed rare. The leader waits for an open merge
+only if that spares the readers more time than it takes, and these merges take about 4 s. So the scenario now declares 10 reads a second. **That value has had only one run.**
 
 | `--store-reads` | Seed | Merges that finished | That ended their stage | Result |
 |---|---|---|---|---|
 | 100 | 7103 | Over 100 | At least 1 | Passed |
 | 100 | 7601 | 184 | 0 | Failed for want of that race. Every promise was kept |
 | 30 | 7601 | 174 | 0 | The same |
+| 10 | 7601 | 105 | 7 | Passed |
 
 ## The earlier testers' cases and scripts
 
@@ -89,7 +91,7 @@ The product's code was that of 1d83917b, and most runs had seven or eight cores.
 
 | Run | Size | Result |
 |---|---|---|
-| The thirteen chaos scenarios, with seeds from 7601 to 7624 | | Twelve passed, `failover` and `slow` among them. `merges` kept every promise and lacked one race, as above |
+| The thirteen chaos scenarios, with seeds from 7601 to 7624 | | Twelve passed, `failover` and `slow` among them. `merges` kept every promise and lacked one race, and passed once it was mended again, as above |
 | The table checker, seed 7702, with five schedulers and `--max-history 150` | 500 writes, 148 reads, 15 faults | Held. It caught 33 of 33 |
 | The table checker, seed 7703, with `--copies` | 237 loads, 95 reads, 11 faults and a restore | Held. It caught 6 of 6 |
 | The ledger, seed 7705, with two scratch buckets | 67 sends of files, 88 reads, 43 loads, 106 heavy queries, 130 jobs of upkeep, 8 faults | Held. It caught 8 of 8. Two more jobs of upkeep failed, and their causes were not recorded |

@@ -163,7 +163,7 @@ final class Scenario {
     faultyWorkers(Duration.ofSeconds(6));
     spec.faults("5%")
         .schedulerOption("link-mbit", "40")
-        .schedulerOption("store-reads", "100")
+        .schedulerOption("store-reads", "10")
         .schedulerOption("stuck-after", "8s")
         .schedulerOption("snapshot-entries", "100");
     longestTask = Duration.ofSeconds(24);
